@@ -125,7 +125,9 @@ If FROM is dead, a full start still waits for it. Start it, or name it with --st
 	cmd.Flags().StringSliceVar(&stopped, "stopped", nil, "keepers, by name or address, that will never start from their folders again")
 	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {
 		list, err := t.MoveCoordinator(ctx, t.addr, api.MoveCoordinator{From: args[0], To: args[1], Stopped: stopped})
-		if err != nil {
+		if err != nil && ctx.Err() != nil {
+			return fmt.Errorf(`the move has not finished, and may yet take effect: look at "rowlock status", and mend %s or name another node (%w)`, args[1], err)
+		} else if err != nil {
 			return err
 		} else if t.json {
 			return printJSON(cmd, list)

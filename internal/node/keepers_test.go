@@ -259,6 +259,19 @@ func TestOneOfThreeKeepersIsReplacedOnlyOnceItIsGivenUp(t *testing.T) {
 	p.run("--cluster", c.ClusterName(), "--name", "n3", "--join", c.addr(1)).awaitReady(3)
 }
 
+func TestGivingUpOneOfThreeKeepersReturnsOnlyOnceAStartCanDoWithoutIt(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 1})
+	fences := c.fences(1)
+	c.kill(2)
+	k, err := c.admin.GiveUp(t.Context(), c.addr(0), api.GiveUp{Keepers: []string{"n2"}})
+	if c.kill(0, 1); err != nil || k.Has(c.addr(2)) {
+		t.Fatalf("the keepers are %+v (%v)", k, err)
+	}
+	c.start(0, 1)
+	c.fencesRose(fences)
+}
+
 func TestANodeThatIsGivenAWholeIDBelongsToNoOther(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 2, Shards: 1})

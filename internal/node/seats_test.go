@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -194,4 +196,14 @@ func BenchmarkReplace(b *testing.B) {
 			reportTimes(b, seconds)
 		})
 	}
+}
+
+func TestAMoveToANodeThatCannotWriteIsRefusedAndHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 1})
+	c.eventually("a folder is in the file's way", func() bool { return os.Mkdir(filepath.Join(c.Nodes()[3].Dir, "node.json.new"), 0o700) == nil })
+	c.setBudget("7", 70)
+	c.eventually("n3 has failed to save that", func() bool { return c.hello(c.addr(3)).Heard != nil })
+	localtest.WantMistake(t, "move-coordinator --timeout 30s --addr "+c.addr(0)+" n2 "+c.addr(3), "n3 cannot write")
+	c.move(0, 2, 4)
 }

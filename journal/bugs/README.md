@@ -96,6 +96,9 @@ These are fixed.
 | --- | --- |
 |  | [Many changes of settings at once made a hand-over take ten seconds](changes-of-settings-crowded-out-moves.md) |
 |  | [A node that was half a second late made `rowlock recover` fail](a-late-node-failed-a-recovery.md) |
+|  | [A coordinator that was away while the CA changed never voted again](a-change-of-the-ca-locked-a-coordinator-out.md) |
+|  | [A failed `move-coordinator` had later ones refused](a-failed-move-of-a-seat-blocked-later-ones.md) |
+|  | [`rowlock give-up` returned before a start could do without the keeper](give-up-returned-too-early.md) |
 |  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
 |  | [A starved owner fails over again and again](a-starved-owner-fails-over-again-and-again.md) |
 |  | [A victim could cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |

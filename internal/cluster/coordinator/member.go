@@ -143,6 +143,9 @@ func startMember(c Config, name string, peers map[string][]url.URL, newGroup str
 	case <-m.failed:
 		return nil, m.err()
 	}
+	if c.Certs != nil {
+		dialWith(c.Certs, m.Server)
+	}
 	m.ports = openPorts(m.Server)
 	go m.probe()
 	if newGroup != "" && len(peers) == 1 {

@@ -33,6 +33,14 @@ func isKept(c record.Checkpoint, states []State) bool {
 // Quorum is how many filled folders of a list of keepers a plan needs: enough to share two with any majority.
 func Quorum(keepers int) int { return min((keepers+1)/2+1, keepers) }
 
+// CanSpare reports whether each list that has a keeper at one of these addresses has a Quorum that are not given up.
+func CanSpare(k record.Keepers, addrs []string) bool {
+	return !slices.ContainsFunc(k.Lists(), func(list []record.Node) bool {
+		rest := slices.DeleteFunc(record.Addrs(list), func(addr string) bool { return slices.Contains(k.GivenUp, addr) })
+		return len(rest) < Quorum(len(list)) && slices.ContainsFunc(addrs, func(addr string) bool { return record.Among(list, addr) })
+	})
+}
+
 // vouchers counts the keepers that answer from processes which have caught up. A process forgets nothing.
 func vouchers(c record.Checkpoint, list []record.Node, states []State) int {
 	return count(list, states, func(s State) bool { return s.HasRead && s.Disk.isFilledFor(c) })

@@ -15,10 +15,12 @@ func (s Seating) Naming(nodes []Node) Seating {
 	return Seating{Auto: s.Auto, Named: FirstKeepers(nodes).Nodes}
 }
 
-// Prefer returns s once an operator wants to in the place of from.
-func (s Seating) Prefer(from, to Node) Seating {
+// Prefer returns s once an operator wants to in the place of from. If the seats are fixed, a node that an earlier move has named
+// and not seated would compete with to. So it is dropped, unless another seat is still to be handed over.
+func (s Seating) Prefer(from, to Node, seats Coordinators) Seating {
 	isEither := func(addr string) bool { return addr == from.Addr || addr == to.Addr }
-	named := slices.DeleteFunc(slices.Clone(s.Named), func(n Node) bool { return isEither(n.Addr) })
+	isOnlyMove := !s.Auto && !slices.ContainsFunc(seats.Nodes, func(n Node) bool { return !isEither(n.Addr) && s.Relieves(n.Addr) })
+	named := slices.DeleteFunc(slices.Clone(s.Named), func(n Node) bool { return isEither(n.Addr) || isOnlyMove && !seats.Has(n.Addr) })
 	next := s.Naming(lastFew(append(named, to)))
 	next.Relieved = lastFew(append(slices.DeleteFunc(slices.Clone(s.Relieved), isEither), from.Addr))
 	return next

@@ -280,6 +280,25 @@ func TestTheCAIsReplacedUnderARunningCluster(t *testing.T) {
 	must(t, txn.Validate(t.Context()))
 }
 
+// Neither of the other two can renew its member of etcd, since the quorum needs both.
+func TestACoordinatorThatWasAwayWhileTheCAChangedVotesAgain(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Config{TLS: true, Nodes: 3, Shards: 3})
+	must(t, c.Kill(2))
+	must(t, c.Authority().Create())
+	must(t, c.Issue())
+	must(t, c.StartNode(2))
+	admin, err := api.NewClient(c.Certs("admin"))
+	must(t, err)
+	localtest.Eventually(t, "n2 votes again", func() bool {
+		log, _ := os.ReadFile(c.Nodes()[2].Log)
+		return strings.Count(string(log), "now votes as a coordinator") > 1 && admin.Ready(t.Context(), c.Nodes()[2].Addr) == nil
+	})
+	if log, _ := os.ReadFile(c.Nodes()[0].Log); strings.Count(string(log), "starting etcd afresh") > 1 {
+		t.Error("the cluster has lost its locks")
+	}
+}
+
 // A renewal is left half done on two coordinators of three. They are then needed for the quorum, and one of them for a new connection.
 func TestCertificatesThatDoNotFitCostANodeNothing(t *testing.T) {
 	t.Parallel()

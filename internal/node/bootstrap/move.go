@@ -2,6 +2,7 @@ package bootstrap
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -28,6 +29,8 @@ func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator, re
 		return record.Coordinators{}, api.Invalid(fmt.Errorf("%s has not joined the cluster %s: give it a --join that leads there, and wait until it is ready", to.Name, id))
 	} else if hellos[0].Scratch {
 		return record.Coordinators{}, api.Invalid(fmt.Errorf("a coordinator needs a data folder that lasts: start %s without --scratch", to.Name))
+	} else if hellos[0].Heard != nil {
+		return record.Coordinators{}, api.Invalid(fmt.Errorf("%s %w: mend that, or name another node", to.Name, membership.ErrUnwritable))
 	}
 	from, err := prefer(ctx, r.From, to, readMap)
 	for ; err == nil; err = clock.Sleep(ctx, pollEvery) {
@@ -71,7 +74,7 @@ func prefer(ctx context.Context, word string, to record.Node, readMap MapReader)
 		} else if outcome != store.Refused {
 			return from, placement.ErrOvertaken
 		}
-		if outcome, err = placement.ChangeSeating(ctx, etcd, present.Seating, present.Seating.Prefer(from, to)); err != nil {
+		if outcome, err = placement.ChangeSeating(ctx, etcd, present.Seating, present.Seating.Prefer(from, to, present.Coordinators)); err != nil {
 			return from, err
 		}
 	}
@@ -101,7 +104,7 @@ func checkMove(c record.Checkpoint, members []record.Member, word string, to rec
 	case list.Has(from.Addr) && !list.Has(to.Addr):
 		_, err = list.Finish().Begin(from.Addr, to)
 	}
-	if c.Seating = c.Seating.Prefer(from, to); err == nil && isMember(to.Addr) && !membership.SettledSeats(c, members).Has(to.Addr) {
+	if c.Seating = c.Seating.Prefer(from, to, list); err == nil && isMember(to.Addr) && !membership.SettledSeats(c, members).Has(to.Addr) {
 		err = fmt.Errorf(`%s would get no seat, as when its zone or machine would then have a majority of them: name another node, `+
 			`or run "rowlock coordinators fixed" first`, to.Name)
 	}
@@ -128,7 +131,7 @@ func (c Commands) SetSeating(ctx context.Context, r api.SetSeating, readMap MapR
 	}
 }
 
-// GiveUp notes an operator's word about silent keepers, and returns once the map with that word is saved.
+// GiveUp notes an operator's word about silent keepers, and returns once a full start can do without them.
 func (c Commands) GiveUp(ctx context.Context, r api.GiveUp, readMap MapReader) (record.Keepers, error) {
 	if c.External() {
 		return record.Keepers{}, errExternal
@@ -138,19 +141,30 @@ func (c Commands) GiveUp(ctx context.Context, r api.GiveUp, readMap MapReader) (
 		return record.Keepers{}, err
 	}
 	addrs, err := c.silentKeepers(ctx, m, r.Keepers)
-	for err == nil {
-		left := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool {
+	left := slices.Clone(addrs) // none is given up twice, since a new folder may have come to its address
+	for end := clock.Now().Add(retryFor); err == nil; {
+		left = slices.DeleteFunc(left, func(addr string) bool {
 			return !record.Among(m.Keepers.WithAbsent(), addr) || slices.Contains(m.Keepers.GivenUp, addr)
 		})
-		if len(left) == 0 {
+		switch {
+		case len(left) > 0:
+			err = placement.ChangeKeepers(ctx, in.Store(), m.Keepers, m.Keepers.GiveUp(append(left, m.Keepers.GivenUp...)))
+		case membership.CanSpare(m.Keepers, addrs):
 			return m.Keepers, c.AwaitSaved(ctx, m.Checkpoint(in.Cluster()))
+		case clock.Now() > end:
+			err = errNotReplaced
+		default:
+			err = clock.Sleep(ctx, pollEvery)
 		}
-		if err = placement.ChangeKeepers(ctx, in.Store(), m.Keepers, m.Keepers.GiveUp(append(left, m.Keepers.GivenUp...))); err == nil {
+		if err == nil {
 			in, m, err = readMap(ctx)
 		}
 	}
 	return record.Keepers{}, err
 }
+
+var errNotReplaced = errors.New(`they are given up, but a full start would lack their folders until the list of keepers has changed: ` +
+	`start or mend the other keepers, which "rowlock status" lists`)
 
 // silentKeepers returns the addresses of the keepers that an operator has named, if they may be given up.
 func (c Commands) silentKeepers(ctx context.Context, m *placement.Map, words []string) ([]string, error) {
