@@ -11,7 +11,6 @@ import (
 )
 
 func config(t *testing.T, nodes int) Config {
-	t.Parallel()
 	return Config{Binary: localtest.Binary(t), Dir: keptIfFailed(t), Nodes: nodes, Shards: 16, Rate: 300, Seed: 1}
 }
 
@@ -19,6 +18,7 @@ func config(t *testing.T, nodes int) Config {
 func TestFailoverSparesBystanders(t *testing.T) {
 	for name, f := range map[string]Failover{"owner killed": {}, "leader paused": {Pause: true, Leader: true}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			f.Config = config(t, 4)
 			r, err := f.Run(t.Context())
 			if err != nil {
@@ -32,6 +32,8 @@ func TestFailoverSparesBystanders(t *testing.T) {
 	}
 }
 
+// This and the next allow no transaction to fail, and their client is in this process. So they run by themselves:
+// beside two more clusters and their proxies, processes stand still for longer than a lease, which is a fault that may abort anyone.
 func TestRollingRestartAbortsNothing(t *testing.T) {
 	r, err := Rolling{Config: config(t, 4), Rows: 8_000_000}.Run(t.Context())
 	if err != nil {
