@@ -18,6 +18,7 @@ import (
 //     would be in by then. So each newcomer that is granted takes one permit, and brings back two when it finishes, as in
 //     TCP's slow start. A gate can save up some, but each call that has to queue inside costs it a part of its savings, down to a few.
 //     So the more often any two of a table's transactions meet, the smaller the burst that it lets in. A jammed one saves two.
+//     A handful of transactions are no burst, and need no permits.
 //
 // Neither idle holders nor waits for something long make a jam, or a settlement would shut the table to bystanders.
 // A holder that becomes stuck returns its permit: at once, or if its wait is deep when it leaves. So a convoy closes the gate
@@ -30,7 +31,8 @@ import (
 type gate struct {
 	gateBounds
 	sharded bool
-	first   *gate // if this is a hotspot's, its table's
+	table   *table // unless it is sharded
+	first   *gate  // if this is a hotspot's, its table's
 
 	holders  [idle]int
 	permits  int // below zero, it is in debt
@@ -70,9 +72,9 @@ const (
 	gateTick                   = wire.LongAfter / conflictTicks
 )
 
-func (b Bounds) newGate() gate {
+func (b Bounds) newGate(tb *table) gate {
 	few, most := cmp.Or(b.Few, 8), cmp.Or(b.Permits, mostPermits)
-	return gate{gateBounds: gateBounds{few, few, most}, permits: most}
+	return gate{gateBounds: gateBounds{few, few, most}, table: tb, permits: most}
 }
 
 func (g *gate) jammed() bool {
@@ -110,7 +112,12 @@ func (g *gate) payForConflict() {
 	g.limitPermits(max(g.permits*(share-1)/share, 2*g.few))
 }
 
-func (g *gate) admits() bool { return g.permits > 0 && !g.jammed() }
+func (g *gate) admits() bool { return (g.permits > 0 || g.hasHandful()) && !g.jammed() }
+
+// hasHandful reports whether its table has fewer transactions than the least burst, those outside included.
+func (g *gate) hasHandful() bool {
+	return !g.sharded && g.table.holdings < min(2*g.few, g.mostPermits)
+}
 
 // closed reports whether a newcomer must stay outside: it may not pass those who already are.
 func (g *gate) closed() bool { return g.keptOut > 0 || !g.admits() }

@@ -167,3 +167,21 @@ func TestTheHotspotThatAPileHasLeftBehindTakesInNoHandful(t *testing.T) {
 		t.Error("the table's only transaction counts as a pile")
 	}
 }
+
+// Two deep waits keep a hotspot's gate from saving up permits, and transactions that deadlock on a few keys always have two.
+func TestAHandfulOfTransactionsIsNotKeptOutsideAfterAJam(t *testing.T) {
+	r := newRig(t, 100, 1<<30, Bounds{})
+	read := func() Request { return r.request(keyspace.Shared, ints(1)...) }
+	var open []*Branch
+	for range 8 {
+		open = append(open, r.lockAs(Granted, read()))
+		r.say(open[len(open)-1], wire.Progress_BLOCKED_DEEP)
+	}
+	for range 100 {
+		for ; len(open) > 5; open = open[1:] {
+			r.release(open[0], 0, false)
+		}
+		open = append(open, r.lockAs(Granted, read()))
+		r.say(open[len(open)-1], wire.Progress_BLOCKED_DEEP)
+	}
+}

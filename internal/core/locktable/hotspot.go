@@ -139,7 +139,7 @@ func (s *Shard) noteHotKeys(h *holding) {
 func (s *Shard) openHotspot(h *holding) bool {
 	tb := h.table
 	if tb.hotspot == nil && !tb.gate.sharded && s.store.Charge(h.branch.Held, hotspotBytes) {
-		tb.hotspot = &hotspot{gate: s.config.Bounds.newGate()}
+		tb.hotspot = &hotspot{gate: s.config.Bounds.newGate(tb)}
 		tb.hotspot.gate.first = tb.gate
 		tb.hotspot.gate.limitPermits(jammedPermits)
 	}

@@ -201,7 +201,7 @@ func (s *Shard) open(b *Branch, id keyspace.Table, keys []keyspace.Key) (*holdin
 func (s *Shard) tableOf(t *held.Table, isNew bool) *table {
 	tb := attached[table](&t.Data)
 	if id := t.ID; isNew {
-		*tb = table{id: id, gate: &tb.ownGate, ownGate: s.config.Bounds.newGate()}
+		*tb = table{id: id, gate: &tb.ownGate, ownGate: s.config.Bounds.newGate(tb)}
 		if id.IsSharded() {
 			tb.gate = &s.shardedGate
 		}
