@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/net/wire"
 )
 
 func exclusive(table rowlock.Table, keys ...int64) rowlock.Request {
@@ -93,18 +94,22 @@ func TestACallThatWaitsForARangeHoldsUpNobodyInItsOtherTables(t *testing.T) {
 }
 
 // The requests come in any order, and may name a table twice.
+// A part counts as held if a stall keeps it from coming back (rule 2.4), and nothing else may make a victim.
 func TestTransactionsOfOneLockAllAreNeverVictims(t *testing.T) {
 	t.Parallel()
 	tables := []rowlock.Table{newTable(), newTable(), newShardedTable()}
+	stalledSince := watchForStalls(t, wire.Patience/2) // the recall and its answer each have a way to go
 	var callers sync.WaitGroup
 	for range 8 {
 		c := dial(t, shared)
 		callers.Go(func() {
 			for range 100 {
-				txn := c.Begin()
+				txn, began := c.Begin(), time.Now()
 				draw := func() rowlock.Request { return exclusive(tables[rand.IntN(3)], rand.Int64N(3)) }
 				_, err := txn.LockAll(soon(t), draw(), draw(), draw())
-				if err = errors.Join(err, txn.Release(soon(t))); err != nil {
+				if err = errors.Join(err, txn.Release(soon(t))); errors.Is(err, rowlock.ErrDeadlock) && stalledSince(began) {
+					t.Log("after a stall:", err)
+				} else if err != nil {
 					t.Error(err)
 					return
 				}
@@ -112,6 +117,35 @@ func TestTransactionsOfOneLockAllAreNeverVictims(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+// watchForStalls keeps making round trips to all the shared nodes. stalledSince reports whether one that ended after then took so long.
+func watchForStalls(t *testing.T, long time.Duration) (stalledSince func(time.Time) bool) {
+	c, table, lastStall := dial(t, shared), newShardedTable(), make(chan time.Time)
+	keys := ints(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15)
+	var watching sync.WaitGroup
+	t.Cleanup(watching.Wait)
+	watching.Go(func() {
+		var stalled time.Time
+		for began := time.Now(); t.Context().Err() == nil; {
+			txn := c.Begin()
+			_, _ = txn.Lock(t.Context(), table, rowlock.Shared, keys...) // only its time matters
+			_ = txn.Release(t.Context())
+			now := time.Now()
+			if now.Sub(began) >= long {
+				stalled = now
+			}
+			began = now
+			select {
+			case lastStall <- stalled:
+			case <-time.After(long / 10):
+			}
+		}
+	})
+	return func(since time.Time) bool {
+		<-lastStall // a stall during the rest between two round trips shows only after the next
+		return (<-lastStall).After(since)
+	}
 }
 
 func TestLockTable(t *testing.T) {
