@@ -21,7 +21,7 @@
 
 The owner's route for a shard names its standby's address. The client reaches that node as it does an owner, for as long as it has a branch there that has been copied.
 
-At a promotion, a client is silent 1.5 s after the standby last heard it, but no sooner than 0.4 s and a round trip after the shard opens, and no later than 1 s after.
+At a promotion, a client is silent 1.5 s after the standby last heard it, but no sooner than 0.4 s and a round trip after the shard opens (five if it has no session), and no later than 1 s after.
 The upper bound lets a client use its whole second of pause just then. Together with a failover of 0.8 s, it also ends a cycle in time if the client dies just then.
 A node remembers the clients of its last 4,096 closed sessions at least, so a break or a reset does not make it forget.
 
@@ -30,6 +30,9 @@ A seed can be another name for the standby, and a second session would fence the
 ## What it costs
 
 A client with mirrored transactions has one more connection for each standby that it would not use anyway, and renews there as often as at an owner. A change of standby is announced to the owner's clients. None of this was timed.
+
+The clients that a node keeps for callers of the public API do not renew at standbys. At first they did, and a later `Begin` was then refused for links that its caller had not paid for.
+They have at least 0.4 s from the promotion, as before, which is too little if their node is over about 100 ms from the standby and near the owner.
 
 ## Wrong guesses
 

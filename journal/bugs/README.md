@@ -127,6 +127,9 @@ These are fixed.
 |  | [Cycles among clients that each miss one owner stood for 10 s](cycles-among-clients-that-miss-one-owner-stood.md) |
 |  | [A client that died late in a failover kept its cycle standing](a-client-that-died-late-in-a-failover-kept-its-cycle.md) |
 |  | [A break in a flood made a cycle late](a-break-in-a-flood-makes-a-cycle-late.md) |
+|  | [A failover undid a Prepare that its client had left, and the locks stayed](a-failover-undid-a-prepare-that-its-client-had-left.md) |
+|  | [A far client's call waited for credit in each of its rounds](a-far-call-waited-for-credit-in-each-round.md) |
+|  | [An owner's short absence began a deaf client's silence anew](an-owners-absence-began-a-deaf-clients-silence-anew.md) |
 |  | [An upgrade made its own transaction count as awaited](an-upgrade-made-its-own-transaction-awaited.md) |
 |  | [A shadow waited for credit without a limit](a-shadow-waited-for-credit-without-end.md) |
 |  | [Calls that span shards and contend for several rows are served out of order](spanning-calls-are-served-out-of-order.md) |

@@ -53,7 +53,7 @@ func (r *run) noteCutOff(t *txn, by *world.Node, unreached int) {
 		return
 	}
 	for shard := range r.views {
-		seeks := func(o *txn) bool { return o != t && o.unreached[shard] >= max(r.Now-questionLasts, 1) }
+		seeks := func(o *txn) bool { return o.unreached[shard] >= max(r.Now-questionLasts, 1) }
 		if v := &r.views[shard]; shard != unreached && v.node == by && v.has(t) && (t.wasAwaited(shard, r.Now) || slices.ContainsFunc(r.txns, seeks)) {
 			t.toldCutOff = r.Now
 		}

@@ -105,6 +105,11 @@ func (p *Pool) Open() (open int) {
 // KeepOneDriver must come before the first transaction.
 func (p *Pool) KeepOneDriver() { p.nextReview.Store(math.MaxInt64) }
 
+// ForgoStandbys is holder.Holder.ForgoStandbys, for a pool that keeps one driver.
+func (p *Pool) ForgoStandbys() {
+	(*p.inUse.Load())[0].With(func(h *holder.Holder, _ clock.Time) { h.ForgoStandbys() })
+}
+
 // Pick returns the driver for the nth transaction.
 func (p *Pool) Pick(n uint64, now clock.Time) *Driver {
 	if int64(now) >= p.nextReview.Load() && p.mu.TryLock() {

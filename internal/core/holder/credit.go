@@ -169,6 +169,11 @@ func (h *Holder) shed(l *Link) {
 		for _, br := range append(h.overdue(l, &l.begun, creditPatience), h.overdue(l, &l.shadows, creditPatience)...) {
 			h.takeTurn(br)
 		}
+		for _, br := range h.overdue(l, &l.begun, wire.LongAfter) { // a call can need several turns to reach its wait
+			if fitsOneTurn := br.unsent.len*wire.CallCost <= turnCost; fitsOneTurn && l.spent < l.credit+mostOverdrawn {
+				h.takeTurn(br)
+			}
+		}
 	}
 }
 

@@ -61,6 +61,8 @@ type Holder struct {
 	pruneAt    int // see pruneLinks
 	generation uint64
 
+	forgoesStandbys bool
+
 	txns    numbered[Txn]     // those with branches
 	watched list[*Txn]        // those that Tick must look at
 	young   list[*Txn]        // holders that are not mirrored or have owners to remind, by when they are to be looked at

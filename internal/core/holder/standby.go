@@ -17,10 +17,15 @@ func (l *Link) noteAddresses(r *route, a *wire.Route) {
 	}
 }
 
-func (r *route) reliesOnStandby() bool { return r.copies > 0 && r.standby != "" }
+// ForgoStandbys is for a client that may open no link but those that its calls need.
+func (h *Holder) ForgoStandbys() { h.forgoesStandbys = true }
+
+func (h *Holder) needsStandby(r *route) bool {
+	return r.copies > 0 && r.standby != "" && !h.forgoesStandbys
+}
 
 func (h *Holder) renewAtStandby(r *route) {
-	if r.reliesOnStandby() {
+	if h.needsStandby(r) {
 		h.reach(h.link(h.dialledAs(r.standby)))
 	}
 }
@@ -41,7 +46,7 @@ func (h *Holder) dialledAs(advertised string) string {
 func (h *Holder) standbyLinks() map[*Link]bool {
 	links := map[*Link]bool{}
 	for _, r := range h.wanted {
-		if r.reliesOnStandby() {
+		if h.needsStandby(r) {
 			links[h.links[h.dialledAs(r.standby)]] = true
 		}
 	}

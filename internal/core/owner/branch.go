@@ -171,7 +171,14 @@ func (s *shard) answerRelease(ss *Session, b *branch, r *wire.Request) {
 	if b == nil && r.Prepared != nil {
 		s.repeatTaken(ss, r)
 	} else if b != nil && b.isPrepared() && (r.IsPrepared || s.isHandingOver(b)) {
-		s.orphan(b)
+		if s.orphan(b); s.mayBecomePlain(b) {
+			id := r.Id
+			s.oweFor(ss, b, debtBytes, func() (more bool) {
+				s.finishRelease(ss, nil, id)
+				return false
+			})
+			return
+		}
 		b = nil
 	} else if s.isHandingOver(b) && b.verdict != nil && s.now < b.verdict.deadline {
 		// It has been killed in the middle of an Attach, and the client before may still count on its locks.

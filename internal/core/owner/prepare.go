@@ -38,6 +38,7 @@ type preparation struct {
 	ticket     uint64       // the generation of its own
 	tickets    wire.Tickets // all its transaction's, as far as it has been told
 	since      clock.Time
+	change     uint64     // of its branch, by which it began; 0 if it has come in a copy
 	quietAt    clock.Time // when no earlier client trusts its locks any more
 	brokenAt   clock.Time // when a branch that it lists was found missing, or 0
 }
@@ -151,6 +152,10 @@ func (s *shard) prepare(ss *Session, own *branch, r *wire.Request) {
 			reply.Prepared = &wire.Prepared{Bare: true}
 		}
 		s.o.send(ss, reply)
+	case own == nil && b != nil && asked.Step != wire.Prepared_FIND && s.mayBecomePlain(b):
+		reply := s.newAnswer(r.Id, wire.Status_LOST)
+		reply.Prepared = &wire.Prepared{Bare: true} // so it is asked again
+		s.o.send(ss, reply)
 	case asked.Step == wire.Prepared_BEGIN:
 		s.beginHome(ss, own, r)
 	case asked.Step == wire.Prepared_FIND:
@@ -168,6 +173,13 @@ func (s *shard) prepare(ss *Session, own *branch, r *wire.Request) {
 
 // mayComeBack reports whether b has stopped being prepared, but a promotion could undo that.
 func (s *shard) mayComeBack(b *branch) bool { return !b.isPrepared() && !s.isCopied(b, b.changes) }
+
+// mayBecomePlain reports whether a promotion could undo the first PREPARE of b, or its client has yet to be answered since.
+// Only that client could end a plain branch, so until then it must neither lose b to an Attach, nor hear that it has left b.
+func (s *shard) mayBecomePlain(b *branch) bool {
+	owesItsLastAnswer := !b.session.Open() && len(b.debts) > 0
+	return !s.isCopied(b, min(b.prepared.change, b.changes)) || owesItsLastAnswer
+}
 
 // beginHome answers BEGIN. b is what its handle leads to.
 func (s *shard) beginHome(ss *Session, b *branch, r *wire.Request) {
@@ -235,6 +247,7 @@ func (s *shard) nextPreparation(ss *Session, b *branch, r *wire.Request) *prepar
 		p = *b.prepared
 	} else {
 		p.name, p.preparer, p.idProof, p.since = strings.Clone(asked.Name), strings.Clone(ss.actsFor(asked)), slices.Clone(asked.IdProof), s.now
+		p.change = b.changes + 1
 	}
 	if asked.Step == wire.Prepared_ATTACH && p.handle != handle {
 		p.generation++

@@ -47,14 +47,14 @@ func (ss *Session) excuse(frozenAt clock.Time, away time.Duration) {
 func (o *Owner) judgeByRenewals(heir *Session, now clock.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	at := o.departed.silentAt(heir.client.id)
+	at, least := o.departed.silentAt(heir.client.id), heir.timeToResume()
 	if ss := heir.client.latest; ss != nil {
 		ss.mu.Lock()
-		at = ss.silentAt
+		at, least = ss.silentAt, leastToResume+ss.distance
 		ss.mu.Unlock()
 	}
 	if at != 0 {
-		heir.silentAt = max(min(at, now.Add(wire.LongestBreak)), now.Add(leastToResume+heir.distance))
+		heir.silentAt = max(min(at, now.Add(wire.LongestBreak)), now.Add(least))
 	}
 }
 
@@ -117,6 +117,14 @@ func (ss *Session) silentFrom(hiddenSince clock.Time) clock.Time {
 	return min(ss.silentAt, max(hiddenSince.Add(longestHidden), ss.heard.Add(wire.LongestBreak)))
 }
 
+// lastInTouch is earlier than heard for a client that hears no replies. An heir's client had no earlier chance.
+func (ss *Session) lastInTouch() clock.Time {
+	if ss.forgiven > 0 {
+		return ss.heard
+	}
+	return min(ss.heard, ss.silentAt.Add(-wire.LongestSilence))
+}
+
 // closeIfSilent returns when to ask again, or now if ss is silent. It is then closed in the same step, as in nextExpired.
 func (o *Owner) closeIfSilent(ss *Session, hiddenSince, now clock.Time) clock.Time {
 	o.mu.Lock()
@@ -124,7 +132,7 @@ func (o *Owner) closeIfSilent(ss *Session, hiddenSince, now clock.Time) clock.Ti
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	c := o.contact
-	returnsBy := min(c.back, ss.heard.Add(c.lost+wire.LongestBreak))
+	returnsBy := min(c.back, ss.lastInTouch().Add(c.lost+wire.LongestBreak))
 	if at := max(ss.silentFrom(hiddenSince).Add(reapGrace), returnsBy); now < at {
 		return at
 	}

@@ -172,6 +172,7 @@ func (cs *clients) prepare(ctx context.Context, c *client) (err error) {
 		}
 		// Owners ration scarce memory by driver, and take all of the gateway's for one caller's. Three could spend its whole ration.
 		driver.UnwrapClient(c.Client).KeepOneDriver()
+		driver.UnwrapClient(c.Client).ForgoStandbys() // nobody would have paid for those links, and nodes are near one another
 		c.reached, c.asking = make([]bool, c.Shards()), make([]int, c.Shards())
 		c.pending = driver.UnwrapClient(c.Client).Pending
 		c.connected.Store(true)

@@ -221,3 +221,29 @@ func TestACycleEndsInTimeThoughItsClosingCallWaitsForCreditOnASlowRoute(t *testi
 		t.Fail()
 	}
 }
+
+// Rule 12. Each round of the closing call stands in line behind the calls of other holders.
+func TestACycleEndsInTimeThoughItsCallWaitsForCreditInEachRound(t *testing.T) {
+	t.Parallel()
+	o, c := newNarrow(holder.DefaultLease)
+	a, b := o.begin(c), o.begin(o.Clients[0])
+	o.take(b, o.slow, 1)
+	o.take(a, o.other, 1)
+	var others []*txn
+	for key := range 2 {
+		others = append(others, o.begin(c))
+		o.take(others[key], o.other, 2+key)
+	}
+	o.slowRoute(c, o.slow, 400*time.Millisecond, Forever)
+	b.lock(o.other, keyspace.Exclusive, 1, ignore)
+	for key, x := range others {
+		var again func(error)
+		again = func(error) { x.lock(o.slow, keyspace.Shared, 2+key, again) }
+		again(nil)
+	}
+	o.run(3 * time.Second)
+	lockBoth(a, o.slow+64, o.slow, 1, ignore)
+	if o.run(wire.CycleBound); !a.lost() && !b.lost() {
+		t.Error("the cycle still stands")
+	}
+}

@@ -320,3 +320,33 @@ func TestAnAttachThatWasGivenUpLeavesTheTransactionToItsRepeat(t *testing.T) {
 		}
 	}
 }
+
+// Rule 27.8. The promoted standby has the branch as it was before Prepare, so only its first client can end it.
+func TestAPrepareThatAFailoverUndoesLeavesNoLocksThoughAnAttachOvertookIt(t *testing.T) {
+	for _, reachesOwner := range []bool{true, false} {
+		d := newBedWithStandbys()
+		first := d.begin(d.AddClient(time.Hour))
+		d.run(time.Second)
+		table := 0
+		for d.etcd.shards[table].owner == d.etcd.shards[wire.Home("x", 64)].owner {
+			table++
+		}
+		owner, heir := d.etcd.shards[table].owner.node, d.begin(d.Clients[0])
+		first.Durable = true
+		d.take(first, table, 1)
+		d.Partition(owner.Host, d.etcd.incarnations[d.etcd.shards[table].Standby].node.Host, time.Minute)
+		if !reachesOwner {
+			d.Partition(owner.Host, heir.client.Host, time.Minute)
+		}
+		first.prepare("x", ignore)
+		d.run(20 * time.Millisecond)
+		heir.attach("x", ignore)
+		d.run(20 * time.Millisecond)
+		first.release()
+		d.run(20 * time.Millisecond)
+		d.Crash(&owner.Process, false)
+		if d.run(20 * time.Second); d.freeOf([]int{table}) == 0 {
+			t.Errorf("the key is still held; the Attach reached the first owner: %t", reachesOwner)
+		}
+	}
+}

@@ -290,3 +290,13 @@ func TestAMoveHidesNoCycleThroughAPausedPreparedMember(t *testing.T) {
 	s.run(time.Second)
 	s.wantCycleEnded(t, s.healthy, s.held, 1)
 }
+
+// The owner cannot know whether its own absence has silenced a client. But this one had heard nothing since before that.
+func TestAnOwnersShortAbsenceDoesNotBeginADeafClientsSilenceAnew(t *testing.T) {
+	s := newStandoff(time.Minute)
+	s.Deafen(^s.silent.client.Host, s.silent.client.Host, time.Minute)
+	s.Partition(s.silent.client.Host, s.ownerOf(s.awaited).Host, time.Minute)
+	s.silent.lock(s.awaited, keyspace.Exclusive, 1, ignore)
+	s.After(650*time.Millisecond, func() { s.Partition(s.ownerOf(s.held).Host, Etcd, 420*time.Millisecond) })
+	s.wantKeyHandedOver(t)
+}
