@@ -3,6 +3,8 @@ package rowlock
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
@@ -55,6 +57,9 @@ func (c *Client) Attach(ctx context.Context, name string, opts ...TxnOption) (*T
 	if err := t.do(ctx, call, 0); err != nil {
 		t.driver.With(func(h *holder.Holder, now clock.Time) { h.Leave(t.state(), err, now) })
 		_ = t.release(ctx, releaseAfterFailure) // err says more
+		if errors.Is(err, holder.ErrClosed) {   // ErrAborted would tell of a loss
+			err = fmt.Errorf("%w: %w", ErrUnavailable, holder.ErrClosed)
+		}
 		return nil, err
 	}
 	t.driver.With(func(*holder.Holder, clock.Time) { t.attached = new(t.state().PreparedID()) })

@@ -123,6 +123,15 @@ func (c heldConn) Read(b []byte) (int, error) {
 	return n, err
 }
 
+func TestAnAttachOfAClosedClientReportsNoLoss(t *testing.T) {
+	t.Parallel()
+	c := dial(t, shared)
+	c.Close()
+	if _, err := c.Attach(soon(t), "xid"); errors.Is(err, rowlock.ErrAborted) || !errors.Is(err, rowlock.ErrUnavailable) {
+		t.Errorf("it got %v", err)
+	}
+}
+
 func TestABadPrepareOrAttachChangesNothing(t *testing.T) {
 	t.Parallel()
 	c, table := dial(t, shared), newTable()

@@ -13,7 +13,9 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import rowlock.Client;
 import rowlock.Mode;
 import rowlock.Options;
@@ -139,6 +141,15 @@ record Checks(String address, Client client, long table) {
     }
   }
 
+  void transactionsLeaveANodeThatIsCutOffBehindABalancer() throws Exception {
+    var node = new AtomicReference<>(System.getenv("CUT_OFF_NODE"));
+    try (Client balanced = new Client(List.of(proxy(new CopyOnWriteArrayList<>(), node::get)))) {
+      assert kindOf(() -> balanced.begin(PATIENT).lock(table, Mode.EXCLUSIVE, 1)) == Kind.UNAVAILABLE;
+      node.set(address);
+      balanced.run(PATIENT.deadline(Duration.ofSeconds(20)), txn -> txn.lock(table, Mode.EXCLUSIVE, 1));
+    }
+  }
+
   void aTransactionLivesOnThoughItsNodeHadNoRoomToBeginIt() throws Exception {
     try (Client crowded = new Client(List.of(System.getenv("CROWDED_NODE"))); Txn left = crowded.begin(PATIENT); Txn txn = crowded.begin(PATIENT)) {
       assert kindOf(() -> left.lock(table, Mode.EXCLUSIVE, 1)) == Kind.LIMIT;
@@ -237,11 +248,16 @@ record Checks(String address, Client client, long table) {
 
   /** Returns another address of the node, and adds the sockets of its connections to the list. */
   private String proxy(List<Socket> sockets) throws IOException {
+    return proxy(sockets, this::address);
+  }
+
+  private static String proxy(List<Socket> sockets, Supplier<String> target) throws IOException {
     var listener = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
-    String[] node = address.split(":");
     inBackground(() -> {
       while (true) {
-        Socket outer = listener.accept(), inner = new Socket(node[0], Integer.parseInt(node[1]));
+        Socket outer = listener.accept();
+        String[] node = target.get().split(":");
+        Socket inner = new Socket(node[0], Integer.parseInt(node[1]));
         sockets.addAll(List.of(outer, inner));
         if (proxyRefuses) outer.close();
         inBackground(() -> outer.getInputStream().transferTo(inner.getOutputStream()));

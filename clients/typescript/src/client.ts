@@ -107,7 +107,7 @@ export class Client {
       } catch (thrown) {
         const err = lossBehind(thrown, txn);
         await Promise.race([txn?.release().catch(() => {}), sleep(releasePatienceMs, undefined, { ref: false })]);
-        if (!(err instanceof RowlockError && err.retryable) || txn?.prepares) throw err;
+        if (!(err instanceof RowlockError && err.retryable) || txn?.mayBePrepared) throw err;
         options.signal?.throwIfAborted(); // its reason may be retryable itself, and then no attempt would wait for anything
         retryOf = txn ?? retryOf;
         if (!(yielded = err.kind === 'yield')) {
@@ -163,7 +163,7 @@ export class Client {
   }
 
   // Returns the transaction, or the other revision that it has.
-  async #attachAt(prepared: Prepared, times: ReturnType<typeof timesOf>, signal?: AbortSignal): Promise<Txn | string> {
+  async #attachAt(prepared: Prepared & { keepRevision?: boolean }, times: ReturnType<typeof timesOf>, signal?: AbortSignal): Promise<Txn | string> {
     const [at] = this.#order(), txn = this.#newTxn(at, times, signal);
     const revision = await txn.open({ attach: { ...prepared, ...times, cluster: this.#options.cluster } }).catch((thrown: Error) => {
       const err = thrown === txn.stream.ended && !this.#closed ? new RowlockError('unavailable', thrown.message) : thrown; // the loss of a stream costs it no lock
@@ -174,11 +174,12 @@ export class Client {
   }
 
   // Its own node may be gone, or have forgotten it. If another client has attached it since, it is that one's to release.
+  // A try keeps the revision, so one whose answer is lost does not look like such a client.
   async #keepReleasing(prepared: Prepared, times: ReturnType<typeof timesOf>): Promise<void> {
     for (;;) {
       await sleep(releaseAgainMs, undefined, { ref: false });
       try {
-        const found = await this.#attachAt(prepared, times);
+        const found = await this.#attachAt({ ...prepared, keepRevision: true }, times);
         if (found instanceof Txn) await found.release().catch(() => {}); // which comes back here by itself
         return;
       } catch (err) {
@@ -200,18 +201,18 @@ export class Client {
     if (this.#current === at) this.#current = (at + 1) % this.#addresses.length;
   }
 
-  // A stream that is away keeps looking for its node. Behind a balancer, a new one at the same address may find another.
+  // A stream stays with its node, even if that is away or cut off. Behind a balancer, a new one at the same address may find another.
   #newTxn(at: number, times: ReturnType<typeof timesOf>, signal?: AbortSignal): Txn {
     if (this.#closed) throw closed();
     const address = this.#addresses[at];
     let stream = this.#latest.get(address);
-    if (!stream || stream.away || stream.ended) {
+    if (!stream || stream.away || stream.stranded || stream.ended) {
       if (stream) stream.retired = true;
       this.#latest.set(address, (stream = new Stream(address, this.#options.credentials)));
       this.#streams = [...this.#streams.filter((other) => !other.ended), stream];
     }
     return new Txn(stream, {
-      ...times, leaseMs: times.leaseMs || defaultLeaseMs, signal, cluster: this.#options.cluster, hasAlternative: this.#addresses.length > 1,
+      ...times, leaseMs: times.leaseMs || defaultLeaseMs, signal, cluster: this.#options.cluster,
       keepReleasing: (prepared) => void this.#keepReleasing(prepared, times),
     });
   }

@@ -74,6 +74,7 @@ export class Stream<T extends Member> implements LinkEvents {
   readonly #waiters = new Set<Waiter>();
   readonly #dials = new Set<Link>();
   readonly #ticker = setInterval(() => this.#tick(), tickMs).unref();
+  readonly #began = performance.now();
   #link?: Link;
   #name = '';
   #unsent: Pending[] = [];
@@ -118,6 +119,11 @@ export class Stream<T extends Member> implements LinkEvents {
       this.#waiters.delete(waiter);
       if (!this.awaited) this.#ticker.unref();
     }
+  }
+
+  /** It is cut off, and old enough that another may be dialled in its place. */
+  get stranded(): boolean {
+    return this.cutOff && performance.now() - this.#began > patienceMs;
   }
 
   /** Whether anyone waits for an answer. */

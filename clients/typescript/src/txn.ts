@@ -29,8 +29,6 @@ export interface Terms {
   signal?: AbortSignal;
   /** The name or the id that its grants must have. */
   cluster?: string;
-  /** Whether another node might serve it, should its own be cut off. */
-  hasAlternative: boolean;
   /** Takes over a release that has failed. No lease would end these locks. */
   keepReleasing(prepared: Prepared): void;
 }
@@ -51,8 +49,6 @@ const releaseWithinMs = 3000; // longer than a failover
 export class Txn {
   /** @internal How long its granted calls stood in queues. */
   waitedMs = 0;
-  /** @internal How many of its calls of `prepare` may have taken effect, whatever became of their answers. */
-  prepares = 0;
   /** @internal */
   readonly number: number;
 
@@ -61,9 +57,12 @@ export class Txn {
   readonly #ended = new AbortController();
   readonly #abandoned = new AbortController(); // ends its calls, which a node that is silent never would
   #id = '';
-  #prepared?: Prepared; // if it may be
+  #revision = '';
+  readonly #names: string[] = []; // one for each call that may have prepared or attached it
   #stage = Stage.begun;
   #trustedUntil = 0;
+  #silence?: RowlockError; // of its node, if that has ended it
+  #finished?: Promise<void>;
   #released?: Promise<void>;
 
   /** @internal `open` must follow at once. */
@@ -156,14 +155,12 @@ export class Txn {
   /** Gives it a name. Its locks then outlive this process and any one node, until `release` here or after `Client.attach`. Make no other call while it is out. */
   async prepare(name: string, { signal }: CallOptions = {}): Promise<void> {
     const answer = this.#call({ prepare: { name } }, signal);
-    this.prepares++;
-    this.#prepared ??= { name, revision: this.#id };
+    this.#names.push(name);
     await answer.catch((err: unknown) => {
-      if (err instanceof RowlockError && err.kind === 'invalid') this.prepares--;
-      if (this.prepares === 0 && this.#stage < Stage.prepared) this.#prepared = undefined;
+      if (err instanceof RowlockError && err.kind === 'invalid' && !this.signal.aborted) this.#names.splice(this.#names.indexOf(name), 1);
       throw err;
     });
-    [this.#stage, this.#prepared] = [Stage.prepared, { name, revision: this.#prepared.revision }];
+    this.#stage = Stage.prepared;
   }
 
   /**
@@ -172,37 +169,46 @@ export class Txn {
    */
   release(): Promise<void> {
     const { trusted, signal } = this, loss: RowlockError | undefined = signal.reason?.kind === 'aborted' ? signal.reason : undefined;
-    const intact = trusted || (this.#stage < Stage.holding && !signal.aborted), prepared = signal.aborted ? undefined : this.#prepared;
+    const intact = trusted || (this.#stage < Stage.holding && !signal.aborted);
     this.ended(new RowlockError('invalid', 'the transaction has been released'));
-    return (this.#released ??= this.#finish({ release: { trusted } }).catch((err: RowlockError) => {
-      if (prepared) this.#terms.keepReleasing(prepared);
-      if (intact && err === this.#stream.ended) throw new RowlockError('unavailable', err.message); // its stream was lost only afterwards
-      throw loss ?? err;
+    this.#finished ??= this.#finish({ release: { trusted } });
+    return (this.#released ??= this.#finished.catch((err: RowlockError) => {
+      new Set(this.#names).forEach((name) => this.#terms.keepReleasing({ name, revision: this.#revision }));
+      const why = loss ?? err, outlivesItsNode = this.#stage === Stage.prepared && (why === this.#silence || why === this.#stream.ended);
+      const lostItsStreamAfterwards = intact && err === this.#stream.ended;
+      throw outlivesItsNode || lostItsStreamAfterwards ? new RowlockError('unavailable', err.message) : why;
     }));
   }
 
   /** @internal Ends it unasked, as its lease would. Its caller may still be at work, and must not be told that its locks lasted. */
   abandon(why: RowlockError): void {
     this.ended(why);
-    this.#abandoned.abort(why);
-    this.#released ??= this.#finish({ abandon: {} }).catch(() => Promise.reject(new RowlockError('aborted', why.message)));
-    this.#released.catch(() => {});
+    this.#abandoned.abort(why.kind === 'invalid' && this.mayBePrepared ? new RowlockError('unavailable', why.message) : why); // what its calls do may stay
+    this.#finished ??= this.#finish({ abandon: {} }).catch(() => Promise.reject(new RowlockError('aborted', why.message)));
+    this.#finished.catch(() => {});
   }
 
   /** @internal Sends its first command, and returns the revision that an attach is told. If that has taken nothing, it gets no id. */
   async open(first: Message): Promise<string> {
     const notBegun = () => this.ended(new RowlockError('aborted', 'it has not begun'));
+    if (first.attach) this.#names.push(first.attach.name);
     try {
       const signals = [this.#terms.signal, this.#abandoned.signal];
       const { txnId, revision } = await this.#stream.call({ ...first, txn: this.number }, { signals, silenceMs: patienceMs });
-      this.#id = txnId;
+      [this.#id, this.#revision] = [txnId, revision || txnId];
       if (first.attach && !txnId) notBegun();
-      else if (first.attach) [this.#stage, this.#prepared] = [Stage.prepared, { name: first.attach.name, revision }];
+      else if (first.attach?.keepRevision && revision !== first.attach.revision) this.abandon(new RowlockError('invalid', 'its node has ignored the revision'));
+      else if (first.attach) this.#stage = Stage.prepared;
       return revision;
     } catch (err) {
       notBegun(); // if it does after all, the stream abandons it
       throw err;
     }
+  }
+
+  /** @internal Whether a call of `prepare` may have taken effect, whatever became of its answer. */
+  get mayBePrepared(): boolean {
+    return this.#names.length > 0;
   }
 
   /** @internal */
@@ -229,11 +235,11 @@ export class Txn {
 
   /** @internal Locks are worth waiting a lease for. Without any, it is better to begin again at a node that can serve. */
   troubled(silentMs: number, cutOffMs: number): void {
-    const { leaseMs, hasAlternative } = this.#terms, node = `node ${this.#stream.address}`;
+    const { leaseMs } = this.#terms, node = `node ${this.#stream.address}`;
     if (!this.#id) return;
     if (silentMs >= (this.#stage >= Stage.holding ? leaseMs : Math.min(leaseMs, giveUpAfterMs))) {
-      this.abandon(new RowlockError('aborted', `${node} was silent for ${Math.round(silentMs)} ms`));
-    } else if (cutOffMs > patienceMs && this.#stage === Stage.asking && hasAlternative) {
+      this.abandon((this.#silence = new RowlockError('aborted', `${node} was silent for ${Math.round(silentMs)} ms`)));
+    } else if (cutOffMs > patienceMs && this.#stage === Stage.asking) {
       this.abandon(new RowlockError('unavailable', `${node} is cut off from its cluster`));
     }
   }

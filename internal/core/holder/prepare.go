@@ -34,6 +34,7 @@ type preparation struct {
 	id         deadlock.TxnID
 	idProof    []byte
 	generation uint64
+	unrevised  uint64 // as in wire.Prepared
 	tickets    wire.Tickets
 	edition    int        // of those: it rises whenever they change
 	out        int        // PREPAREs
@@ -96,8 +97,8 @@ func (t *Txn) PreparedID() deadlock.TxnID { return t.prepared.id }
 
 // Revision names a prepared transaction and its generation. Until it is first attached, that is its id.
 func (t *Txn) Revision() string {
-	if p := t.prepared; p.generation > 0 {
-		return fmt.Sprintf("%s+%d", p.id, p.generation)
+	if p := t.prepared; p.generation > p.unrevised {
+		return fmt.Sprintf("%s+%d", p.id, p.generation-p.unrevised)
 	}
 	return t.prepared.id.String()
 }
@@ -184,6 +185,9 @@ func (h *Holder) claim(c *Call) {
 		return
 	}
 	p.stage, p.generation = claiming, p.generation+1
+	if t.KeepsRevision {
+		p.unrevised++
+	}
 	h.branch(t, h.home(t))
 }
 
@@ -292,7 +296,7 @@ func describePrepare(m *wire.Request, br *branch) {
 	steps := [...]wire.Prepared_Step{beginning: wire.Prepared_BEGIN, attaching: wire.Prepared_FIND, finding: wire.Prepared_FIND, taking: wire.Prepared_LIST}
 	m.Born, m.Label, m.Priority = t.Born, t.Label, t.Priority
 	m.Prepared = &wire.Prepared{
-		Step: steps[p.stage], Name: p.name, Txn: p.id.Wire(), Generation: p.generation, Tickets: p.tickets,
+		Step: steps[p.stage], Name: p.name, Txn: p.id.Wire(), Generation: p.generation, Unrevised: p.unrevised, Tickets: p.tickets,
 		Creates: br.state < holding && p.stage <= beginning, Preparer: t.Preparer, IdProof: p.idProof,
 	}
 }
@@ -316,11 +320,12 @@ func (h *Holder) prepareAnswered(br *branch, reply *wire.Reply) {
 	case reply.Status != wire.Status_OK || !reply.Prepared.Valid(len(h.routes)):
 		h.prepareRefused(br, reply.Status)
 	case p.stage == attaching:
-		p.stage, p.id, p.generation = found, deadlock.IDOf(reply.Prepared.Txn), reply.Prepared.Generation
+		p.stage, p.id, p.generation, p.unrevised = found, deadlock.IDOf(reply.Prepared.Txn), reply.Prepared.Generation, reply.Prepared.Unrevised
 	case p.stage != finding:
 		h.takePrepared(br, reply)
 	case p.tickets == nil || deadlock.IDOf(reply.Prepared.Txn) == p.id:
 		p.id, p.generation = deadlock.IDOf(reply.Prepared.Txn), max(p.generation, reply.Prepared.Generation)
+		p.unrevised = max(p.unrevised, reply.Prepared.Unrevised)
 		p.learn(reply.Prepared.Tickets)
 	}
 	if p.out == 0 {
@@ -394,7 +399,7 @@ func (h *Holder) prepareRefused(br *branch, status wire.Status) {
 	t, p := br.txn, br.txn.prepared
 	switch hadHome := p.tickets == nil; {
 	case p.stage == claiming && (status == wire.Status_SUPERSEDED || status == wire.Status_LOST && hadHome):
-		p.stage, p.generation, p.tickets = attaching, 0, nil
+		p.stage, p.generation, p.unrevised, p.tickets = attaching, 0, 0, nil
 	case status == wire.Status_SUPERSEDED:
 		h.abort(t, errTaken)
 	case status == wire.Status_CONFLICT:

@@ -30,6 +30,8 @@ type Txn struct {
 	Preparer string
 	// IfRevision, unless it is nil, lets Attach take a transaction only if it has that revision. See RevisionError.
 	IfRevision *string
+	// KeepsRevision has Attach leave the revision as it is.
+	KeepsRevision bool
 	// RelayedAnswer is until when the answer to a call was last kept from the process for which the transaction is held.
 	// That was not idle meanwhile.
 	RelayedAnswer clock.Time

@@ -35,6 +35,7 @@ type preparation struct {
 	idProof    []byte
 	handle     deadlock.TxnID
 	generation uint64
+	unrevised  uint64       // as in wire.Prepared
 	ticket     uint64       // the generation of its own
 	tickets    wire.Tickets // all its transaction's, as far as it has been told
 	since      clock.Time
@@ -252,7 +253,7 @@ func (s *shard) nextPreparation(ss *Session, b *branch, r *wire.Request) *prepar
 	if asked.Step == wire.Prepared_ATTACH && p.handle != handle {
 		p.generation++
 	}
-	p.handle, p.generation = handle, max(p.generation, asked.Generation)
+	p.handle, p.generation, p.unrevised = handle, max(p.generation, asked.Generation), max(p.unrevised, asked.Unrevised)
 	if b.prepared == nil || asked.Creates { // one that an earlier client has left unlisted begins anew
 		p.ticket, p.tickets, p.brokenAt = p.generation, wire.TicketsOf(p.generation, s.number), 0
 	}
@@ -303,14 +304,14 @@ func (s *shard) describePrepared(b *branch) *wire.Prepared {
 	}
 	return &wire.Prepared{
 		Name: p.name, Txn: b.id.Wire(), Generation: p.generation, Tickets: p.tickets, Label: b.label, Preparer: p.preparer, IdProof: p.idProof,
-		Handle: p.handle.Wire(), Ticket: p.ticket, AgeNs: int64(s.now.Sub(p.since)), TrustedNs: int64(max(p.quietAt, s.now).Sub(s.now)),
+		Handle: p.handle.Wire(), Ticket: p.ticket, Unrevised: p.unrevised, AgeNs: int64(s.now.Sub(p.since)), TrustedNs: int64(max(p.quietAt, s.now).Sub(s.now)),
 	}
 }
 
 // replayPrepared is the inverse, and reports whether there is room.
 func (s *shard) replayPrepared(b *branch, p *wire.Prepared) bool {
 	return p == nil || b.locks == nil || s.setPrepared(b, &preparation{
-		name: strings.Clone(p.Name), handle: deadlock.IDOf(p.Handle), generation: p.Generation,
+		name: strings.Clone(p.Name), handle: deadlock.IDOf(p.Handle), generation: p.Generation, unrevised: p.Unrevised,
 		ticket: p.Ticket, tickets: slices.Clone(p.Tickets), since: s.now.Add(-time.Duration(p.AgeNs)),
 		preparer: strings.Clone(p.Preparer), idProof: slices.Clone(p.IdProof), quietAt: s.now.Add(time.Duration(p.TrustedNs)),
 	})

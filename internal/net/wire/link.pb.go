@@ -1638,6 +1638,8 @@ type Prepared struct {
 	// The id stays when another client attaches.
 	Txn        *TxnID `protobuf:"bytes,2,opt,name=txn,proto3" json:"txn,omitempty"`
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// How many of its generations have kept the revision of the one before.
+	Unrevised uint64 `protobuf:"varint,15,opt,name=unrevised,proto3" json:"unrevised,omitempty"`
 	// One for each of the transaction's branches: see Tickets.
 	Tickets []byte `protobuf:"bytes,4,opt,name=tickets,proto3" json:"tickets,omitempty"`
 	// The client's certificate that has prepared it, or empty for any other caller. A request from such another caller may name one to act for.
@@ -1708,6 +1710,13 @@ func (x *Prepared) GetTxn() *TxnID {
 func (x *Prepared) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Prepared) GetUnrevised() uint64 {
+	if x != nil {
+		return x.Unrevised
 	}
 	return 0
 }
@@ -2134,13 +2143,14 @@ const file_rowlock_wire_link_proto_rawDesc = "" +
 	"\x05cycle\x18! \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x12\x1c\n" +
 	"\tovertakes\x18$ \x01(\bR\tovertakes\x122\n" +
 	"\bprepared\x184 \x01(\v2\x16.rowlock.wire.PreparedR\bprepared\x12\x16\n" +
-	"\x06ticket\x18x \x01(\x06R\x06ticket\"\xd9\x03\n" +
+	"\x06ticket\x18x \x01(\x06R\x06ticket\"\xf7\x03\n" +
 	"\bPrepared\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x03txn\x18\x02 \x01(\v2\x13.rowlock.wire.TxnIDR\x03txn\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\x12\x18\n" +
+	"generation\x12\x1c\n" +
+	"\tunrevised\x18\x0f \x01(\x04R\tunrevised\x12\x18\n" +
 	"\atickets\x18\x04 \x01(\fR\atickets\x12\x1a\n" +
 	"\bpreparer\x18\r \x01(\tR\bpreparer\x12\x19\n" +
 	"\bid_proof\x18\x0e \x01(\fR\aidProof\x12/\n" +

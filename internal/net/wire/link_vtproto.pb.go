@@ -1140,6 +1140,11 @@ func (m *Prepared) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unrevised != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unrevised))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.IdProof) > 0 {
 		i -= len(m.IdProof)
 		copy(dAtA[i:], m.IdProof)
@@ -1881,6 +1886,9 @@ func (m *Prepared) SizeVT() (n int) {
 	l = len(m.IdProof)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unrevised != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unrevised))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5175,6 +5183,25 @@ func (m *Prepared) UnmarshalVT(dAtA []byte) error {
 				m.IdProof = []byte{}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrevised", wireType)
+			}
+			m.Unrevised = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unrevised |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8846,6 +8873,25 @@ func (m *Prepared) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IdProof = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrevised", wireType)
+			}
+			m.Unrevised = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unrevised |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -88,7 +88,7 @@ func (g *Gateway) attach(ctx context.Context, r *pb.AttachRequest, at place) (*s
 		return s.client.Attach(ctx, r.Name, func(txn *rowlock.Txn) {
 			_, state := driver.Unwrap(txn)
 			defer driver.Rewrap(txn, nil)
-			state.Preparer, state.IfRevision = s.preparer(), r.Revision
+			state.Preparer, state.IfRevision, state.KeepsRevision = s.preparer(), r.Revision, r.KeepRevision
 		})
 	})
 }

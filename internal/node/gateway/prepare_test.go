@@ -16,6 +16,7 @@ import (
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 func TestAPreparedTransactionOutlivesItsCallerAndIsAttachedAtAnotherNode(t *testing.T) {
@@ -127,6 +128,15 @@ func TestALateCopyOfAnAttachLeavesTheTransactionToItsRepeat(t *testing.T) {
 	must(locks.Prepare(soon(t), &pb.PrepareRequest{Txn: namesake, Name: name}))(t)
 	copiesArrive()
 	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: namesake}))(t)
+}
+
+func TestALateCopyOfAnAttachWithoutARevisionLeavesTheTransactionToItsRepeat(t *testing.T) {
+	suite.KnownIssue(t)
+	locks, request := sharedLocks(t), &pb.AttachRequest{Name: fmt.Sprint("xid ", newTable()), LeaseMs: minute}
+	must(locks.Prepare(soon(t), &pb.PrepareRequest{Txn: begin(t, locks, minute), Name: request.Name}))(t)
+	repeat := must(locks.Attach(soon(t), request))(t)
+	must(locks.Attach(soon(t), request))(t)
+	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: repeat.Txn}))(t)
 }
 
 // Rule 27.6.

@@ -48,6 +48,30 @@ func TestTypeScriptDoesNotRepeatAnAttachAtANodeThatIsCutOff(t *testing.T) {
 	}
 }
 
+func TestTypeScriptLeavesANodeThatIsCutOffBehindABalancer(t *testing.T) {
+	t.Parallel()
+	nodeCommand(t) // skip before starting a gateway
+	addr := serveInClear(t, gateway.Config{CutOff: func() bool { return true }})
+	balanced(t, []int{0}, fmt.Sprintf(`
+		await lock(await new Client(nodes).begin({ leaseMs }), 1);
+		const [healthy] = nodes.splice(0, 1, %q);
+		await client.run(async (txn) => {
+		  nodes[0] = healthy;
+		  if (txn.stream.cutOff) await lock(txn, 1); // waits, as if for its shard
+		}, { leaseMs, signal: AbortSignal.timeout(20_000) });
+		console.log('ok');`, addr))
+}
+
+func TestTypeScriptDoesNotSayThatAPrepareOrAttachThatCloseCutShortChangedNothing(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const txn = await client.begin({ leaseMs });
+		const kinds = Promise.all([txn.prepare('xid ' + table), client.attach('other ' + table)].map((call) => call.catch((err) => err.kind)));
+		await client.close();
+		await new Client(nodes).attach('xid ' + table, { leaseMs }).then((left) => left.release(), () => {});
+		console.log(String(await kinds) === 'unavailable,unavailable' ? 'ok' : String(await kinds));`)
+}
+
 func TestATypeScriptReleaseReportsNoLossThatCameAfterIt(t *testing.T) {
 	t.Parallel()
 	balanced(t, []int{0}, `

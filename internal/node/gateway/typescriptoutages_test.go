@@ -39,6 +39,56 @@ func TestAFailedTypeScriptReleaseGoesOnToFreePreparedLocksUnlessTheyAreAttached(
 		console.log('ok');`)
 }
 
+func TestTypeScriptReleasesAPreparedTransactionWhoseHandleHasEnded(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]string{
+		"its node was silent": `const kinds = ['unavailable']; await outage(4000);`,
+		"its lease ran out":   `const kinds = ['aborted', 'unavailable']; Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 6000);`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			balanced(t, []int{0}, outage+`
+				const txn = await client.begin({ leaseMs: 3000 });
+				await lock(txn, 1);
+				await txn.prepare('xid ' + table);`+end+`
+				while (!txn.signal.aborted) await outage(100);
+				const failure = await txn.release().catch((err) => err);
+				await new Client(nodes).run((rival) => lock(rival, 1), { leaseMs, lockTimeoutMs: 15_000 });
+				console.log(kinds.includes(failure.kind) ? 'ok' : failure.kind + ': ' + failure.message);`)
+		})
+	}
+}
+
+func TestTypeScriptsBackgroundReleaseGoesOnAfterATryWhoseAnswerIsLost(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		import { RowlockError as Failure } from '../errors.js';
+		const txn = await client.begin({ leaseMs }), { stream } = txn, { call } = Object.getPrototypeOf(stream);
+		const fail = () => Promise.reject(new Failure('unavailable', 'lost'));
+		await lock(txn, 1);
+		await txn.prepare('xid ' + table);
+		stream.call = (command, limits) => (command.attach ? (delete stream.call, call.call(stream, command, limits).then(fail)) : fail());
+		await txn.release().catch(() => {});
+		await new Client(nodes).run((rival) => lock(rival, 1), { leaseMs, lockTimeoutMs: 15_000 });
+		console.log('ok');`)
+}
+
+func TestTypeScriptsBackgroundReleaseSparesANamesakeAtANodeThatIgnoresRevisions(t *testing.T) {
+	t.Parallel()
+	balanced(t, []int{0}, `
+		const txn = await client.begin({ leaseMs }), other = new Client(nodes), { stream } = txn, { call } = Object.getPrototypeOf(stream);
+		await txn.prepare('xid ' + table);
+		await (await other.attach('xid ' + table, { leaseMs })).release();
+		await (await other.begin({ leaseMs })).prepare('xid ' + table);
+		await txn.release().catch(() => {});
+		await new Promise((resolve) => {
+		  stream.call = ({ attach, ...rest }, limits) => attach
+		    ? call.call(stream, { ...rest, attach: { name: attach.name, leaseMs } }, limits)
+		    : call.call(stream, rest, limits).finally(resolve);
+		});
+		console.log(await other.attach('xid ' + table, { leaseMs }).then((namesake) => namesake.release()).then(() => 'ok', String));`)
+}
+
 // Each try is held up on its way to the node, at its first command or at its second, until its repeat has succeeded.
 func TestATypeScriptAttachThatWasGivenUpLeavesTheTransactionToItsRepeat(t *testing.T) {
 	t.Parallel()

@@ -93,7 +93,7 @@ public final class Client implements AutoCloseable {
     if (closed) throw new RowlockException(Kind.INVALID, "the client has been closed");
     if (streams.isEmpty() || streams.get(streams.size() - 1).retireIfAway()) {
       streams.removeIf(Stream::hasEnded);
-      streams.add(new Stream(addresses.get(next), tls, addresses.size() > 1));
+      streams.add(new Stream(addresses.get(next), tls));
       next = (next + 1) % addresses.size();
     }
     return streams.get(streams.size() - 1);

@@ -41,7 +41,6 @@ final class Stream {
 
   private final String address;
   private final SSLContext tls; // or null
-  private final boolean hasAlternative;
   private final ScheduledExecutorService sender = Executors.newSingleThreadScheduledExecutor(work -> {
     Thread thread = new Thread(work, "rowlock");
     thread.setDaemon(true);
@@ -62,10 +61,9 @@ final class Stream {
   private boolean retired;
   private RowlockException ended;
 
-  Stream(String address, SSLContext tls, boolean hasAlternative) {
+  Stream(String address, SSLContext tls) {
     this.address = address;
     this.tls = tls;
-    this.hasAlternative = hasAlternative;
     synchronized (this) { // or the failure of the dial could end the stream between the two
       dial();
       sender.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
@@ -207,8 +205,9 @@ final class Stream {
     send(Command.newBuilder().setCancel(sent.command.getId()));
   }
 
+  // Even a client's only address may be a balancer, and lead to another node.
   private boolean stranded() {
-    return hasAlternative && cutOffMs >= AWAY_AFTER_MS;
+    return cutOffMs >= AWAY_AFTER_MS;
   }
 
   private synchronized void tick() {

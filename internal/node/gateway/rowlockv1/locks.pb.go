@@ -3269,7 +3269,10 @@ type AttachRequest struct {
 	// If set, the transaction is taken only if it has this revision. Otherwise the answer has only the revision that it does have.
 	// Send an empty one, and then each that you are told, until you have the transaction. A request that you have given up then
 	// takes nothing from a later one. Without this field, a node cannot tell such a request from a new recovery, which must win.
-	Revision      *string `protobuf:"bytes,5,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	Revision *string `protobuf:"bytes,5,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	// The transaction keeps its revision. Set this only to release it: the request can then be repeated after an answer was lost,
+	// and still takes nothing from anyone who has attached without this field.
+	KeepRevision  bool `protobuf:"varint,6,opt,name=keep_revision,json=keepRevision,proto3" json:"keep_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3339,13 +3342,20 @@ func (x *AttachRequest) GetRevision() string {
 	return ""
 }
 
+func (x *AttachRequest) GetKeepRevision() bool {
+	if x != nil {
+		return x.KeepRevision
+	}
+	return false
+}
+
 // As in BeginResponse. It brings no trust: KeepAlive or Validate does.
 type AttachResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These two are empty if the request had another revision.
 	Txn string `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
 	Id  string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// The transaction's revision now. Each Attach that takes it changes that. Before the first, it is BeginResponse.id.
+	// The transaction's revision now. Each Attach that takes it changes that, but for keep_revision. Before the first, it is BeginResponse.id.
 	Revision      string `protobuf:"bytes,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3628,13 +3638,14 @@ const file_rowlock_v1_locks_proto_rawDesc = "" +
 	"\x0ePrepareRequest\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x11\n" +
-	"\x0fPrepareResponse\"\xae\x01\n" +
+	"\x0fPrepareResponse\"\xd3\x01\n" +
 	"\rAttachRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12&\n" +
 	"\x0flock_timeout_ms\x18\x03 \x01(\rR\rlockTimeoutMs\x12\x18\n" +
 	"\acluster\x18\x04 \x01(\tR\acluster\x12\x1f\n" +
-	"\brevision\x18\x05 \x01(\tH\x00R\brevision\x88\x01\x01B\v\n" +
+	"\brevision\x18\x05 \x01(\tH\x00R\brevision\x88\x01\x01\x12#\n" +
+	"\rkeep_revision\x18\x06 \x01(\bR\fkeepRevisionB\v\n" +
 	"\t_revision\"N\n" +
 	"\x0eAttachResponse\x12\x10\n" +
 	"\x03txn\x18\x01 \x01(\tR\x03txn\x12\x0e\n" +
