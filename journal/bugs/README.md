@@ -17,7 +17,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Some cycles escape the rule for silent clients](some-cycles-escape-the-rule-for-silent-clients.md) |
 |  | [Several slow reads in its batch can make an increment Stale](several-slow-reads-can-make-an-increment-stale.md) |
 |  | [A hung database drains the ledger's other pools](a-hung-database-drains-the-ledgers-other-pools.md) |
-|  | [TypeScript's background release of prepared locks has gaps](typescripts-background-release-has-gaps.md) |
 |  | [A node with thousands of shards can take longer to stop than it is given](a-stop-with-thousands-of-shards-outlasts-its-timeout.md) |
 |  | [A LockAll can lose the room that it kept, and leave its range](a-lockall-can-lose-the-room-that-it-kept.md) |
 |  | [A standby can pass its lock memory for prepared locks](a-standby-can-pass-its-lock-memory.md) |
@@ -94,6 +93,9 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [The libraries stayed at a cut-off node behind a balancer](the-libraries-stayed-at-a-cut-off-node-behind-a-balancer.md) |
+|  | [Closing a client made `prepare` and `Attach` answer wrongly](close-made-prepare-and-attach-answer-wrongly.md) |
+|  | [TypeScript's background release of prepared locks had gaps](typescripts-background-release-has-gaps.md) |
 |  | [Many changes of settings at once made a hand-over take ten seconds](changes-of-settings-crowded-out-moves.md) |
 |  | [A node that was half a second late made `rowlock recover` fail](a-late-node-failed-a-recovery.md) |
 |  | [A coordinator that was away while the CA changed never voted again](a-change-of-the-ca-locked-a-coordinator-out.md) |

@@ -15,4 +15,5 @@ A later check showed the same on the stream, for 40 of 40 names. TypeScript gave
 
 **Test.** `TestAnAttachThatWasGivenUpLeavesTheTransactionToItsRepeat` in `lab/sim/world`, and `TestATypeScriptAttachThatWasGivenUpLeavesTheTransactionToItsRepeat` and `TestALateCopyOfAnAttachLeavesTheTransactionToItsRepeat` in `internal/node/gateway`. The last now sends the field.
 
-**Still open.** A caller that sends no `revision`, as the libraries of e3ee674e do, still loses its transaction to its own late request. The marked test now sends one, so this case has none.
+**Still open.** A caller that sends no `revision`, as the libraries of e3ee674e do, still loses its transaction to its own late request. `TestALateCopyOfAnAttachWithoutARevisionLeavesTheTransactionToItsRepeat` shows that.
+A second model checked the argument, and found that it holds: that test sends just what two recoveries would. The only way out is to refuse every request without the field. That was turned down, since no earlier program could then recover at all, where now it must attach once more.

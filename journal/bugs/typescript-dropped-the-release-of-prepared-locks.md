@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** After such a release has failed, the client attaches at any node and releases again, once a second until a node answers. It names [its own revision](../attaching-by-revision.md), so it takes nothing from a client that has attached since. To keep the old stream for longer would not help once its node has died or forgotten it. Java cannot prepare, and Go was right.
 
-**Cost.** The tries end with the client or its process. They also end if one took the transaction and its answer was lost, since the revision then looks like another client's. The locks then stay until someone attaches.
+**Cost.** The tries end with the client or its process. The locks then stay until someone attaches. This first version [had other gaps](typescripts-background-release-has-gaps.md).
 
 **Test.** `TestAFailedTypeScriptReleaseGoesOnToFreePreparedLocksUnlessTheyAreAttached` in `internal/node/gateway`.
