@@ -143,8 +143,10 @@ func (s *shard) thaw(epoch uint64) {
 		forgiven = mostForgiven
 	}
 	for _, ss := range sessions {
-		if ss.excuse(s.frozenAt, away); s.state == promoted {
-			o.judgeByRenewals(ss, s.now)
+		ss.excuse(s.frozenAt, away)
+		handedOver := ss.silentAt
+		if o.judgeByRenewals(ss, s.now); s.state != promoted {
+			ss.silentAt = max(ss.silentAt, handedOver)
 		}
 		ss.forgiven = forgiven
 		o.agenda.set(&ss.expiry, ss.end())

@@ -15,6 +15,7 @@ import (
 //     If an absent shard has hidden one of the transaction's calls since before that, the time counts from then, down to a break.
 //  3. That time runs while the shard is away. But its next owner gives the client time to resume.
 //     A client renews at the standbys of its mirrored branches too, so one that is promoted goes by what it has heard itself.
+//     After a move, that can only add to the time.
 //  4. It does not run out while the silence may be this node's own doing.
 //  5. A client that is out of touch with only another shard's owner is not silent here. It gives up its calls there (unreached.go).
 //  6. A prepared branch stays. Those of its calls that no owner has wait for nothing.
@@ -42,7 +43,7 @@ func (ss *Session) excuse(frozenAt clock.Time, away time.Duration) {
 	ss.silentAt = max(ss.silentAt, ss.heard.Add(ss.timeToResume()+quiet))
 }
 
-// judgeByRenewals is the rest of rule 3, for an heir at a promoted standby. A client that was in touch until now may yet use its break.
+// judgeByRenewals is the rest of rule 3, for an heir. A client that was in touch until now may yet use its break.
 // Any longer, and a cycle that the failover has hidden would end too late.
 func (o *Owner) judgeByRenewals(heir *Session, now clock.Time) {
 	o.mu.Lock()

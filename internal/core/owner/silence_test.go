@@ -7,6 +7,7 @@ import (
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // firstLook is how long a site takes to report a wait and to look at its holder.
@@ -132,6 +133,26 @@ func TestASilenceRunsOnAcrossAMove(t *testing.T) {
 			s.wantFirstKeyAfter(after, b, p)
 		})
 	}
+}
+
+// wantABreakAfterASlowMove has a client renew at one node until the move has ended, and then pause.
+func wantABreakAfterASlowMove(t *testing.T, renewsAt int) {
+	s, _, b, p := newLongHolder(t)
+	renewing := s.nodes[renewsAt].connectAs("", 1)
+	s.noEtcd = true
+	s.propose(nil, b)
+	s.pass(wire.LongestSilence, renewing)
+	s.restoreEtcd()
+	s.wantFirstKeyAfter(wire.LongestBreak, b, p)
+}
+
+func TestAClientThatTheNextOwnerHasHeardMayPauseAtTheEndOfASlowMove(t *testing.T) {
+	wantABreakAfterASlowMove(t, 1)
+}
+
+func TestAClientThatOnlyTheFormerOwnerHasHeardMayPauseAtTheEndOfASlowMove(t *testing.T) {
+	suite.KnownIssue(t)
+	wantABreakAfterASlowMove(t, 0)
 }
 
 func TestAPromotedStandbyAllowsHalfASilence(t *testing.T) {
