@@ -10,4 +10,6 @@ Ids: none (found later). State: open.
 
 **Attempts.** Rule 22.1 is restored, rules 4.6 and 10.3 are only in part, and rule 11.4 gives way. [The decision](../weakened-rules-of-the-queues.md) also has the attempt at rule 4.10.
 
-**Test.** None yet.
+Rules 17.2, 17.9 and 27.2 were weakened again after e3ee674e. [Most of that is now restored or argued](../pauses-at-a-change-of-owners.md), but not two cases at a planned move.
+
+**Test.** `TestAClientThatOnlyTheFormerOwnerHasHeardMayPauseAtTheEndOfASlowMove` in `internal/core/owner` is marked as expected to fail. `TestAClientThatTheNextOwnerHasHeardMayPauseAtTheEndOfASlowMove` has the case that is restored.
