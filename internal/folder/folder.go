@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"rowlock/internal/checksum"
 )
 
 // Claim makes dir if need be, and keeps other processes out until release is called or this one ends.
@@ -34,7 +36,7 @@ func Read(path string, v any) (found bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
-	if data, err = verify(data); err == nil {
+	if data, err = checksum.Verify("", data); err == nil {
 		err = json.Unmarshal(data, v)
 	}
 	if err != nil {
@@ -56,7 +58,7 @@ func MarshalChecked(v any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return addChecksum(data), nil
+	return checksum.Add("", data), nil
 }
 
 func marshal(v any) ([]byte, error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -39,14 +40,17 @@ func readDisk(cfg Config) (savedDisk, error) {
 		if d, err = migrateDisk(cfg, path); err != nil {
 			return d, err
 		}
+	} else if errors.As(err, new(*fs.PathError)) {
+		return d, fmt.Errorf("the data folder may hold what no other has, so make it readable, or give the node an empty one: %w", err)
 	} else if err != nil && cfg.Single {
 		return d, err // taken for empty, it would found a cluster
 	} else if err != nil {
-		cfg.Log.Warn("the data folder cannot be read, and counts as empty", "why", errors.Join(err, keepCopy(path)))
+		cfg.Log.Warn("the data folder is damaged, and counts as empty", "why", errors.Join(err, keepCopy(path)))
 		return savedDisk{}, nil
 	} else if d.Cluster.ID == "" && isForeign(path) {
 		return d, fmt.Errorf("%s is not a file of rowlock's, and would be overwritten: give the node a folder of its own", path)
 	}
+	d.Disk = migrate.Named(d.Disk, cfg.clusterName())
 	d.Checkpoint = migrate.Keepers(d.Checkpoint)
 	if !cfg.external() { // that etcd has the settings, and no folder starts it
 		d.Checkpoint = d.Packed()

@@ -13,6 +13,7 @@ import (
 
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/folder"
+	"rowlock/lab/local/localtest"
 )
 
 // A release is what testdata/releases/make.sh has stored of four nodes that an earlier commit ran, until they were killed.
@@ -111,4 +112,25 @@ func TestWhatAnEarlierReleaseStoredOpens(t *testing.T) {
 		r.flags = append(r.flags, "--etcd", etcd)
 		r.wantKept(r.fence, all)
 	})
+}
+
+func TestAMistypedNameAtTheFirstStartDoesNotStayWithAnOldFolder(t *testing.T) {
+	t.Parallel()
+	r := unpack(t, "3df8beb")
+	for _, p := range r.nodes { // one at a time, so that they start nothing
+		p.run("--cluster", "legder")
+		r.eventually("it answers", func() bool { _, err := r.admin.Status(t.Context(), p.addr); return err == nil })
+		p.kill()
+	}
+	r.wantKept(r.fence, map[string]int{"7": 70, "8": 80})
+	localtest.WantMistake(t, "node --cluster legder --listen "+r.nodes[0].addr+" --dir "+r.nodes[0].dir, "data folder of another cluster")
+}
+
+// Root can open any file, so a link to itself stands in for another user's.
+func TestANodeDoesNotStartOnAFileThatItCannotOpen(t *testing.T) {
+	t.Parallel()
+	p := cluster{TB: t}.newProcess()
+	p.must(os.MkdirAll(p.dir, 0o700))
+	p.must(os.Symlink("node.json", filepath.Join(p.dir, "node.json")))
+	localtest.WantMistake(t, "node --cluster ledger --listen "+p.addr+" --dir "+p.dir, "may hold")
 }

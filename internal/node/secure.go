@@ -28,8 +28,9 @@ func loadCerts(cfg Config) (*certs.Folder, error) {
 		return nil, fmt.Errorf("%s holds the certificate of %s, and a node needs one with the role node", cfg.Certs, id)
 	}
 	for _, addr := range cfg.Advertise.all() {
-		if host, _, _ := split(*addr); folder.Leaf().VerifyHostname(host) != nil {
-			return nil, fmt.Errorf("the certificate in %s is not for %s: issue it with --host %[2]s", cfg.Certs, host)
+		host, _, _ := split(*addr)
+		if err := folder.Serve(host); err != nil {
+			return nil, err
 		}
 	}
 	return folder, nil

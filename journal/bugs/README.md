@@ -93,6 +93,10 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A mistyped name stayed with a migrated folder](a-mistyped-name-stayed-with-a-migrated-folder.md) |
+|  | [A running node took up a certificate for another host](a-certificate-for-another-host-was-taken-up.md) |
+|  | [A folder that could not be read was overwritten](an-unreadable-folder-was-overwritten.md) |
+|  | [A flipped bit in one member of etcd spread to every folder](a-flipped-bit-in-etcd-spread-to-every-folder.md) |
 |  | [The libraries stayed at a cut-off node behind a balancer](the-libraries-stayed-at-a-cut-off-node-behind-a-balancer.md) |
 |  | [Closing a client made `prepare` and `Attach` answer wrongly](close-made-prepare-and-attach-answer-wrongly.md) |
 |  | [TypeScript's background release of prepared locks had gaps](typescripts-background-release-has-gaps.md) |

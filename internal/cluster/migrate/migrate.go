@@ -11,6 +11,7 @@ package migrate
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/record"
@@ -57,8 +58,24 @@ func Folder(path, etcdDir, name string) (d membership.Disk, tls bool, _ error) {
 		return d, false, fmt.Errorf("it is for the cluster %s, and its etcd for %s", old.Cluster, m.cluster.ID)
 	}
 	// Raft orders logs by the term and the index of their last entries, as checkpoints are ordered by generation and revision.
-	d.Cluster.Group, d.Cluster.Generation, d.Revision = fmt.Sprintf("%s/term-%d", d.Cluster.ID, m.term), m.term, int64(m.index)
+	d.Cluster.Group, d.Cluster.Generation, d.Revision = groupOf(d.Cluster.ID, m.term), m.term, int64(m.index)
 	d.Cluster.Shards = m.cluster.Shards
 	d.Epoch, d.Tables, d.Filled = m.epoch, m.tables, true
 	return d, old.TLS, nil
+}
+
+func groupOf(id string, term uint64) string { return fmt.Sprintf("%s/term-%d", id, term) }
+
+// Named gives d another name, if it is still as Folder returned it. Until then its name is only that of a flag, which may have been mistyped.
+func Named(d membership.Disk, name string) membership.Disk {
+	c := &d.Cluster
+	id := name + strings.TrimPrefix(c.ID, c.Name())
+	switch {
+	case c.ID == "" || d.Promised > 0:
+	case c.Group == groupOf(c.ID, c.Generation):
+		c.ID, c.Group = id, groupOf(id, c.Generation)
+	case c.Shards == 0:
+		c.ID = id
+	}
+	return d
 }

@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -154,7 +153,7 @@ func ChangeTable(ctx context.Context, s *store.Store, table string, change func(
 		var own, pack record.Settings
 		for op, into := range []*record.Settings{&own, &pack} {
 			for _, kv := range found(resp, op) {
-				if err := json.Unmarshal(kv.Value, into); err != nil {
+				if *into, err = decode(kv, record.Settings{}, nil); err != nil {
 					return err
 				}
 			}

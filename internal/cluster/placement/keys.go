@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"rowlock/internal/checksum"
 )
 
 const (
@@ -32,17 +34,21 @@ const batchSize = 100
 
 func shardKey(shard int) string { return shardPrefix + strconv.Itoa(shard) }
 
+// put adds a checksum, since etcd has none for what it reads from its disk.
 func put(key string, v any) clientv3.Op {
 	data, err := json.Marshal(v)
 	if err != nil {
 		panic(err) // every record is plain data
 	}
-	return clientv3.OpPut(key, string(data))
+	return clientv3.OpPut(key, string(checksum.Add(key, data)))
 }
 
 // decode reads a record into v, and checks it unless check is nil. Others can write to an external etcd, so it may be anything.
 func decode[T any](kv *mvccpb.KeyValue, v T, check func(T) error) (T, error) {
-	err := json.Unmarshal(kv.Value, &v)
+	data, err := checksum.Verify(string(kv.Key), kv.Value)
+	if err == nil {
+		err = json.Unmarshal(data, &v)
+	}
 	if err == nil && check != nil {
 		err = check(v)
 	}

@@ -3,10 +3,13 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+
+	"rowlock/internal/checksum"
 )
 
 // GroupKey names the raft group that an etcd serves. It is written once, with the cluster's record.
@@ -43,8 +46,21 @@ func checkShape(ctx context.Context, method string, request, reply any, conn *gr
 		if resp.Header == nil || len(resp.Responses) != len(ops) {
 			return errMalformed
 		}
+		return checkRecords(resp)
 	}
 	return err
+}
+
+// checkRecords makes a member whose disk has changed a record count as one that refuses, so that the next is asked.
+func checkRecords(resp *pb.TxnResponse) error {
+	for _, r := range resp.Responses {
+		for _, kv := range r.GetResponseRange().GetKvs() {
+			if _, err := checksum.Verify(string(kv.Key), kv.Value); err != nil {
+				return fmt.Errorf("the record %s is damaged: %w", kv.Key, err)
+			}
+		}
+	}
+	return nil
 }
 
 // groupKey is how Hedge tells checkGroup which group a call is for.

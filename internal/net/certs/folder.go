@@ -33,6 +33,7 @@ type Folder struct {
 	seen    files // good or not
 	refused bool  // those are tried again, for they may only be ahead of this machine's clock
 	current *contents
+	hosts   []string
 	mirror  *mirror // nil until Paths is called
 }
 
@@ -130,6 +131,9 @@ func (f *Folder) contents() *contents {
 	if err == nil {
 		next, err = found.parse(IdentityOf(f.current.pair.Leaf).Role)
 	}
+	if err == nil {
+		err = f.checkHosts(next)
+	}
 	f.refused = err != nil
 	if f.refused && changed {
 		f.log.Warn("keeping the certificates in use: the new ones are no good", "dir", f.Dir, "why", err)
@@ -144,6 +148,23 @@ func (f *Folder) contents() *contents {
 		f.warnIfExposed()
 	}
 	return f.current
+}
+
+// Serve checks that the certificate is for a host. None that is not will replace it.
+func (f *Folder) Serve(host string) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.hosts = append(f.hosts, host)
+	return f.checkHosts(f.current)
+}
+
+func (f *Folder) checkHosts(c *contents) error {
+	for _, host := range f.hosts {
+		if c.pair.Leaf.VerifyHostname(host) != nil {
+			return fmt.Errorf("the certificate in %s is not for %s: issue it with --host %[2]s", f.Dir, host)
+		}
+	}
+	return nil
 }
 
 // Leaf returns the certificate in use.

@@ -44,3 +44,23 @@ func TestARenewedCertificateIsTakenUpOnceItIsValid(t *testing.T) {
 		}
 	})
 }
+
+func TestACertificateForAnotherHostIsNotTakenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ca := certstest.NewAuthority(t)
+		dir := certstest.Issue(t, ca, certs.Node, time.Hour)
+		folder := certstest.Load(t, dir)
+		if err := folder.Serve("127.0.0.1"); err != nil {
+			t.Fatal(err)
+		}
+		for _, host := range []string{"127.0.0.2", "127.0.0.1"} {
+			if err := ca.Issue(dir, certs.Identity{Role: certs.Node, Name: "next"}, time.Hour, host); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(3 * time.Second)
+			if inUse := certs.IdentityOf(folder.Leaf()).Name == "next"; inUse != (host == "127.0.0.1") {
+				t.Errorf("the certificate for %s is in use: %t", host, inUse)
+			}
+		}
+	})
+}
