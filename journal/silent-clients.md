@@ -65,6 +65,9 @@ It gained two allowances. A client that was cut off while somebody waited for it
 The nine are cycles of 2.02 to 2.03 s, and aborts or refusals for which the oracle sees no reason. None of these failures is traced.
 At the draft's rate 2,000 ordinary seeds would have only two or three, so the first row does not show that its failures are gone. They are [an open bug](bugs/seeds-that-still-fail.md).
 
+The shadows that a call casts at once under a longer lease (`LeavesShadow`, `keepShadow`) look needless under this rule, and the short tests of cycles and shadows pass without them.
+They stay, since the rule spares prepared transactions, and only those shadows show the other parts of such a call once its client has failed.
+
 ## Wrong guesses
 
 - That the proof showed a limit of every protocol. It showed only that three promises conflict, and took the lease as given.

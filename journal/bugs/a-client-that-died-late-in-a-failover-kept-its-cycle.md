@@ -10,6 +10,7 @@ Ids: none (found later). State: fixed.
 
 **Fix.** `PROGRESS` says for how long a call has waited for an absent shard. That transaction is silent 1.7 s after then, but never sooner than 1 s after its client was last heard. The client's other transactions keep their 1.5 s.
 A large transaction reports only its oldest call, and a move of the shard where it is awaited forgets the report.
+An owner that is cut off only from the coordinators answers for a while, so [such a cycle can still be late](seeds-that-still-fail.md).
 
 **Cost.** Such a transaction can lose awaited locks to a pause or break of a little under a second, if that begins over 0.7 s into the absence.
 

@@ -109,3 +109,43 @@ Of the seeds 1 to 9,000, ten failed. Nine are traced here, and in each the produ
 | 4557 | 12.1 | A mirrored transaction's `TRY` was refused at a limit, which leaves no shadow. The answer waited for a silent standby that no node could replace. So the call neither failed nor went on to wait, and no owner had its edge. |
 | 5751 | 12.3 | A dead client's shard was promoted twice. The first heir was cut off after 0.42 s of the 0.75 s of silence that a promotion allows, and the second began them anew. |
 | 2509 | 12.1 | Over a round trip of 0.48 s, a client needed 1.1 s to be welcomed by a shard's new owner. It had dialled that node by two addresses, and the later session fenced the one that carried its `TRY`. It was heard where it was awaited, so it was not silent. |
+
+## From 5e0a0a26 to 1f5470cf
+
+From 3eb076d7 the oracle is [stricter](../eased-tests-and-checkers.md#the-oracle-of-the-simulator), so these rows cannot be compared. They do not show that the rate has fallen.
+
+| commit | ordinary seeds | rich in faults | losing an owner and a client |
+| --- | --- | --- | --- |
+| 5e0a0a26, from 500,000,000 | 5 of 20,000 | 1 of 4,000 | 4 of 4,000 |
+| a draft, from 501,000,000 | 6 of 9,128 | | |
+| the same, from 1 | 1 of 1,000 | | |
+| a later draft, from 1 | 0 of 1,500 | 2 of 2,000 | 0 of 2,000 |
+| a draft with the stricter oracle, from 1 | 0 of 3,000 | 3 of 3,000 | 1 of 3,000 |
+| 3eb076d7, from 502,000,000 | 17 of 22,789 | | |
+| 1f5470cf, from 503,000,000 | 10 of 25,000 | 13 of 10,000 | 4 of 10,000 |
+
+Four causes were fixed: [a death late in a failover](a-client-that-died-late-in-a-failover-kept-its-cycle.md), [a `Prepare` that was undone](a-failover-undid-a-prepare-that-its-client-had-left.md), [credit in each round](a-far-call-waited-for-credit-in-each-round.md) and [a deaf client](an-owners-absence-began-a-deaf-clients-silence-anew.md).
+
+These were the oracle's false alarms, and are mended:
+
+| seeds | why it is no fault |
+| --- | --- |
+| 500010773, 2500000691, 2500000819 | Rule 12.6 ended a branch whose client had already begun to roll it back. |
+| 501004960, 501005579 | Rule 27.5 allows `ErrInvalid` after a withdrawn `Prepare`. |
+| 296 | The batches that a standby had ignored were about to be sent again. |
+| 502020860, 503006618, 503010658, 1503006238 | Rule 13.3 let a call pass, and it was granted before any view showed that. |
+| 501004718, 502000686 | Rule 12.7, as it has been [widened](cycles-among-clients-that-miss-one-owner-stood.md). |
+
+These are left. Most were sorted only by their lists of faults, and not traced step by step.
+
+| seeds, for example | what is known |
+| --- | --- |
+| 500016725, 502007189, 503006316, 503023050, 1503005181 | Most failures. A client is silent, and an owner then fails or loses its lease, often twice. [That is open.](some-cycles-escape-the-rule-for-silent-clients.md) |
+| 501002211, 502006054, 502012293, 503022102 | A member's round trip takes 0.5 to 0.7 s, and its cycle needs several. |
+| 2503006980 | An owner that was cut off from the coordinators answered for another 0.4 s. So a client that then failed had dated the absence too late. |
+| 502007299, 2503001943 | A member's answer, or a victim's keys, waited for a stalled standby. |
+| 502002327, 502019202, 503016110 | Late cycles amid deaf or slow clients, and a move or a failover. |
+| 503024592 | Rule 12.7 failed a call whose client had no fault. The node that it asked for the shard's new owner had a stale map. |
+| 502012220, 1503005694, 1503006873 | **Not traced.** The oldest call was passed once more than the seed's bound of one or two allows. |
+| 1503002855 | **Not traced.** Under a lowered budget, a holding that was already above it gained an explicit range. |
+| 502021701 | **Not traced.** A transaction weighed one less than its keys, after one call coarsened and another with one of those keys failed. |

@@ -33,4 +33,4 @@ To keep the 2 s, an awaited transaction would have to be aborted after 0.8 s of 
 - A node could report its silent callers to the owners. But a long lease is the documented way to use the API by hand, with no renewals, and that example's first transaction would be aborted.
 - A move could carry the waits of prepared branches. That brings back `owner/carry.go`, whose stale waits made false victims.
 
-**Tests.** `TestAFailoverLateInASilenceDoesNotProlongItsCycle` and `TestAMoveHidesNoCycleThroughAPausedPreparedMember` in `lab/sim/world` are marked as expected to fail. The second and third cases have none.
+**Tests.** `TestAFailoverLateInASilenceDoesNotProlongItsCycle`, `TestACycleEndsInTimeThoughOneMemberIsSilentAndTheOtherMissesItsOwner` and `TestAMoveHidesNoCycleThroughAPausedPreparedMember` in `lab/sim/world`, and `TestASilentCallerWithALongLeaseHoldsUpNoOtherHolder` in `internal/node/gateway`, are marked as expected to fail.

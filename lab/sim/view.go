@@ -129,6 +129,7 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	if a.spans && !m.ExactOnly && m.Manner <= wire.Manner_TRY {
 		r.mayCoarsen[lockID{c, m.Id}] = a.call
 	}
+	a.reordered = a.reordered || m.Passes // no view shows a wait that is granted as it passes
 	r.dependOn(t, a.shard)
 	r.checkCallsWeight(a, int(m.Retreats))
 	r.checkReturn(t, a)

@@ -17,6 +17,7 @@ import (
 	"rowlock"
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/lab/suite"
 )
 
 // renew returns the instant that one KeepAlive lets the caller trust its locks until.
@@ -356,5 +357,18 @@ func TestAGrantPromisesNoMoreThanAnyOwnerHasLeft(t *testing.T) {
 	trust := time.Duration(must(locks.Lock(soon(t), exclusive(txn, newTable(), 1)))(t).TrustMs) * time.Millisecond
 	if left := time.Until(sent.Add(trust)); left > 300*time.Millisecond {
 		t.Errorf("it is promised a further %v", left)
+	}
+}
+
+// Rule 12.2. The caller's closing call may be one that has not reached its node.
+func TestASilentCallerWithALongLeaseHoldsUpNoOtherHolder(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	locks, other, table := sharedLocks(t), native(t, shared).Begin(), newTable()
+	must(locks.Lock(soon(t), exclusive(begin(t, locks, 4000), table, 1)))(t)
+	must(other.Lock(soon(t), rowlock.Table(table), rowlock.Exclusive, rowlock.Int(2)))(t)
+	asked := time.Now()
+	if waited := rival(t, other, table, 1)().Sub(asked); waited > 2*time.Second {
+		t.Errorf("the other waited for %v", waited)
 	}
 }

@@ -300,3 +300,15 @@ func TestAnOwnersShortAbsenceDoesNotBeginADeafClientsSilenceAnew(t *testing.T) {
 	s.After(650*time.Millisecond, func() { s.Partition(s.ownerOf(s.held).Host, Etcd, 420*time.Millisecond) })
 	s.wantKeyHandedOver(t)
 }
+
+func TestACycleEndsInTimeThoughOneMemberIsSilentAndTheOtherMissesItsOwner(t *testing.T) {
+	suite.KnownIssue(t)
+	s := newStandoff(time.Minute)
+	s.Partition(s.silent.client.Host, ^s.silent.client.Host, time.Minute)
+	s.Partition(s.healthy.client.Host, s.ownerOf(s.held).Host, time.Minute)
+	s.silent.lock(s.awaited, keyspace.Exclusive, 1, ignore)
+	outcome := s.healthy.outcomeOf(s.held, 1)
+	if s.run(wire.CycleBound); errors.Is(*outcome, errStillOut) {
+		t.Error("the cycle still stands")
+	}
+}
