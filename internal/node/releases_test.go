@@ -134,3 +134,11 @@ func TestANodeDoesNotStartOnAFileThatItCannotOpen(t *testing.T) {
 	p.must(os.Symlink("node.json", filepath.Join(p.dir, "node.json")))
 	localtest.WantMistake(t, "node --cluster ledger --listen "+p.addr+" --dir "+p.dir, "may hold")
 }
+
+func TestAnOldFolderWhoseLogCannotBeOpenedIsNotMigratedAsEmpty(t *testing.T) {
+	t.Parallel()
+	p := unpack(t, "3df8beb").nodes[0]
+	p.must(os.Rename(filepath.Join(p.dir, "etcd"), filepath.Join(p.dir, "closed")))
+	p.must(os.Symlink("etcd", filepath.Join(p.dir, "etcd")))
+	localtest.WantMistake(t, "node --cluster ledger --listen "+p.addr+" --dir "+p.dir, "cannot read etcd's log")
+}

@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A write is stale after an increment of its own transaction](a-write-is-stale-after-its-own-increment.md) |
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
 |  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
@@ -93,6 +94,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A sharded grant showed a fence that it had given back](a-sharded-grant-showed-a-fence-that-it-had-given-back.md) |
 |  | [A mistyped name stayed with a migrated folder](a-mistyped-name-stayed-with-a-migrated-folder.md) |
 |  | [A running node took up a certificate for another host](a-certificate-for-another-host-was-taken-up.md) |
 |  | [A folder that could not be read was overwritten](an-unreadable-folder-was-overwritten.md) |

@@ -8,8 +8,8 @@ Ids: none (found later). State: fixed.
 
 **Cause.** Any error in reading the file counted as damage.
 
-**Fix.** A node does not start if it cannot open or read the file. Only one that it has read, and found damaged, counts as empty.
+**Fix.** A node does not start if it cannot open or read the file. Only one that it has read, and found damaged, counts as empty. The migration of a folder from before 0.1.0 made the same mistake with etcd's log.
 
 **Cost.** A node whose disk gives read errors needs an operator.
 
-**Test.** `TestANodeDoesNotStartOnAFileThatItCannotOpen` in `internal/node`.
+**Test.** `TestANodeDoesNotStartOnAFileThatItCannotOpen` and `TestAnOldFolderWhoseLogCannotBeOpenedIsNotMigratedAsEmpty` in `internal/node`.

@@ -20,3 +20,6 @@ Ids: none (found later). State: open.
 
 **More, around 300797dc.** `rowlock-lab chaos audit --nodes 3 --rate 500 --api --kinds pause-long-lease,past-lease` failed on busy cores, with yields that had no reason, and a displaced prepared `Release` that took 14 s.
 `TestPromisesHoldUnderFaults` failed once on three starved cores, with first calls that waited for up to 0.5 s for free keys.
+
+**Leads from model-run readings, not reproduced.** pgfence's `Install` takes over any column that is named `fence`, so writes would overwrite a user's own. A connection's cached layout could miss that `search_path` now leads to a partitioned table.
+An `Attach` that is cut short by `Close` may say `ErrAborted` of a whole transaction, and one that meets a full owner says `ErrLimit` after it has aborted the earlier client. A backup whose line ends were changed is read without its checksum.

@@ -37,7 +37,9 @@ type member struct {
 // readMember returns the zero member if dir has none. It takes the whole log for committed: a change may have been confirmed
 // before this member had heard so, and one that was not may as well take effect.
 func readMember(dir string) (m member, err error) {
-	if !wal.Exist(datadir.ToWALDir(dir)) {
+	if _, err := os.ReadDir(datadir.ToWALDir(dir)); err != nil && !errors.Is(err, os.ErrNotExist) { // Exist takes any error for a no
+		return m, fmt.Errorf("cannot read etcd's log: %w", err)
+	} else if !wal.Exist(datadir.ToWALDir(dir)) {
 		return m, nil
 	}
 	entries, err := m.readLog(datadir.ToWALDir(dir))

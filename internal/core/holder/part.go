@@ -220,7 +220,7 @@ func (h *Holder) granted(c *Call, p *part, reply *wire.Reply) {
 		return
 	}
 	if a.Fences == nil {
-		a.Fences, a.Fence = map[int]int64{}, reply.Fence
+		a.Fences = map[int]int64{}
 	}
-	a.Fences[p.shard], a.Fence = reply.Fence, min(a.Fence, reply.Fence)
+	a.Fences[p.shard], a.Fence = reply.Fence, reply.Fence // reportSharded takes the lowest
 }

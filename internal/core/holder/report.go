@@ -119,6 +119,9 @@ func (h *Holder) dropPeeks(c *Call) {
 // reportSharded reads a sharded table's off the tally. No owner knows whether the other parts of a LockTable have been granted.
 func (c *Call) reportSharded(a *ask) {
 	a.Entries = a.tally.entries
+	for _, fence := range a.Fences {
+		a.Fence = min(a.Fence, fence)
+	}
 	var strongest keyspace.Mode
 	for _, l := range a.tally.locks {
 		if l.mode.Writes() && l.mode.Covers(strongest) && (l.call == c.first || !c.txn.isOpen(l.call)) {

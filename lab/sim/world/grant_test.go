@@ -4,6 +4,7 @@ package world
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -262,5 +263,19 @@ func TestARequestForNoKeysIsAnsweredThoughItsCallWaitsAndItsShardMoves(t *testin
 			t.Fatal("the call has not returned")
 		}
 		wantReport(t, "the request for no keys", all.Grant(0), 2)
+	}
+}
+
+func TestTheFenceOfAShardedGrantIsNotThatOfAPartWhichWasGivenBack(t *testing.T) {
+	t.Parallel()
+	d, table := newBed(1, time.Millisecond), keyspace.Sharded(1)
+	inWay := d.begin(d.Clients[1])
+	d.do(inWay, lockAllOf(exclusively(table, consecutive(1, 1))))
+	call, outcome := d.begin(d.Clients[0]).launch(lockAllOf(exclusively(table, consecutive(1, 2))))
+	d.run(time.Second)
+	inWay.release()
+	d.run(time.Second)
+	if g := call.Grant(0); *outcome != nil || g.Fence != slices.Min(slices.Collect(maps.Values(g.Fences))) {
+		t.Errorf("it got %v and %+v", *outcome, g)
 	}
 }
