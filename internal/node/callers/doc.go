@@ -16,7 +16,7 @@
 // unread, a connection that is idle. Such a charge is always granted. If the pool is full, the node closes connections of the
 // caller that has the most revocable bytes, first those that have kept the most bytes waiting for the longest. Closing a connection
 // costs no lock, since leases outlast it. And an honest request keeps the node waiting for microseconds, so a faulty program
-// is told apart even from those that share its certificate and its address.
+// is told apart even from those that share its certificate and its address. A caller that is being refused calls can have those that it has counted too.
 //
 // It is reserved while the caller waits for the node, or relies on it: an open transaction, a call that waits for a lock,
 // a link that is in use. That cannot be taken back, so it can be refused. Each kind of reservation stops at a ceiling, and a little sooner

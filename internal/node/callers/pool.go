@@ -82,6 +82,7 @@ type caller struct {
 	accounts     map[*account]struct{}            // those that are open
 	stepsUntil   clock.Time                       // when it will have paid for the steps that it has taken
 	suspectUntil clock.Time                       // a connection of its has lately been closed with requests stalled
+	callRefused  clock.Time                       // when the last was, for want of room; or 0
 	forgetting   bool                             // a timer will see whether it can be forgotten
 	keptRoom     []*Charge                        // of its links that have lately broken, oldest first
 	links        map[[wire.TokenLen]byte]*account // the latest of each of its clients, while that is open
@@ -214,6 +215,9 @@ func (a *account) mayReserve(bytes int64, k kind, leaves int64) error {
 	p := a.pool
 	for !a.fits(bytes, k, leaves) {
 		if !p.closeUnused() {
+			if k == calls {
+				a.caller.callRefused = clock.Now()
+			}
 			p.offenders.note(a, refused)
 			return fmt.Errorf("%w for %s, of which %s has %d%%: use fewer at once, or more nodes, or give it more lock memory and open files",
 				ErrFull, ceilings[k].what, a.caller.name, 100*a.caller.sums[k]/max(p.sums[k], 1))
@@ -450,7 +454,7 @@ func (p *pool) makeRoom(spared *account) bool {
 		return true
 	}
 	now, enough := clock.Now(), p.size-p.size/16
-	blame := p.blame()
+	blame := p.blame(now)
 	callers := slices.SortedFunc(maps.Values(p.callers), func(a, b *caller) int { return cmp.Compare(blame(b), blame(a)) })
 	for i, c := range callers {
 		// The largest pays alone, until it has only half as much as the next.
@@ -470,10 +474,15 @@ func (p *pool) makeRoom(spared *account) bool {
 	return p.used <= p.size
 }
 
+// refusalLasts is longer than a starved node takes to refuse a flood's next call.
+const refusalLasts = 2 * time.Second
+
 // blame returns how many revocable bytes count against a caller. Requests that wait for turns may borrow the room for calls that
 // nobody has reserved, in equal shares of which one is left over. They cannot all be spared, since a flood's wait for turns too.
-// They count twice up to what their caller's calls have reserved. Otherwise a flood could have all of that room, and half of the rest.
-func (p *pool) blame() func(*caller) int64 {
+//
+// A flood could have all the room for calls, and half of the rest too. So a caller that wants more calls than fit also answers for those
+// that it has, unless it keeps its other bytes within the eighth that is for renewals.
+func (p *pool) blame(now clock.Time) func(*caller) int64 {
 	shares := int64(1)
 	for _, c := range p.callers {
 		if c.sums[queued] > 0 {
@@ -482,7 +491,11 @@ func (p *pool) blame() func(*caller) int64 {
 	}
 	share := max(0, p.roomFor(calls)-p.sums[calls]) / shares
 	return func(c *caller) int64 {
-		return c.sums[revocable] + max(0, c.sums[queued]+min(c.sums[queued], c.sums[calls])-share)
+		unreserved, wantsMore := c.sums[revocable]+c.sums[queued], c.callRefused != 0 && now.Sub(c.callRefused) < refusalLasts
+		if wantsMore && unreserved > p.size/8 {
+			return unreserved + c.sums[calls]
+		}
+		return c.sums[revocable] + max(0, c.sums[queued]-share)
 	}
 }
 

@@ -409,20 +409,31 @@ func TestACallerThatTheNodeIsTooSlowForKeepsTheConnectionThatRenewsItsLeases(t *
 	})
 }
 
-// A flood has reserved the room for calls, and its further ones wait for turns.
 func TestAFloodThatHasMostOfThePoolPaysThoughMuchOfThatIsReserved(t *testing.T) {
-	b := newBench(1000, 1000)
-	if err := b.connect("flood", "reserved").request(400).Reserve(); err != nil {
-		t.Fatal(err)
-	}
-	for range 4 {
-		b.connect("flood", "flood").request(55).beginQueueing()
-	}
-	for range 34 {
-		b.connect("honest", "honest")
-	}
-	if len(b.closed) == 0 || slices.Contains(b.closed, "honest") {
-		t.Errorf("these were closed: %v", b.closed)
+	for name, c := range map[string]struct {
+		refused   bool
+		revocable int64
+		pays      string
+	}{
+		"it wants more calls than fit":           {true, 150, "heavy"},
+		"it has only what renewals need besides": {true, 100, "other"},
+		"all its calls fit":                      {false, 150, "other"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(1000, 1000)
+			call := b.connect("heavy", "reserved").request(400)
+			if call.Reserve() != nil || c.refused && call.Grow(100) == nil {
+				t.Fatal("the room for calls is not what this test takes it for")
+			}
+			b.connect("heavy", "heavy").request(c.revocable)
+			for len(b.closed) == 0 {
+				time.Sleep(time.Millisecond)
+				b.connect("other", "other")
+			}
+			if slices.ContainsFunc(b.closed, func(name string) bool { return name != c.pays }) {
+				t.Errorf("if %s, these are closed: %v", name, b.closed)
+			}
+		})
 	}
 }
 
