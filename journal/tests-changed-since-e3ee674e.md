@@ -53,3 +53,4 @@ A second model read the changes that have a verdict here.
 [A stricter oracle](figures/stricter-oracle.patch), on 2c2662ff, is not yet in use. It counts passes, and seeds 72 and 653 then fail with one pass too many, which has not been traced.
 
 `TestLargeCrowdWaitsBehindARange` for a while connected before its crowd came, which hid [a long step](bugs/a-client-resumes-all-of-a-shards-transactions-in-one-step.md). That step is fixed, and the test is as it was.
+`TestACallerKeepsItsLeaseBehindABurstThatTheNodeHasNoRoomFor` sends a smaller burst of requests that sleep, since [its first timed the machine](bugs/a-burst-beyond-the-nodes-room-hides-a-keepalive.md). Nobody else has read that.
