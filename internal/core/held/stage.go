@@ -199,8 +199,8 @@ func (s *Store) forget(h *Holding, a *Ask, c *Claim) {
 	a.kept.tails -= tailBytes(c.Keys)
 	a.kept.weight += int64(len(c.Keys))
 	for _, key := range s.possessions(h, c, a, nil, nil) {
-		staysExact := key.exact == keyspace.Exclusive && c.Mode != key.exact && key.hold == loosely // see weight.go
-		if key.exact != 0 && key.hold != coarsely && !staysExact {
+		mayGo := key.hold == loosely && key.exact.Covers(c.Mode) // with the call that has it, which is open
+		if key.exact != 0 && key.hold != coarsely && !mayGo {
 			a.kept.weight--
 		}
 	}

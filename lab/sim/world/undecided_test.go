@@ -365,3 +365,21 @@ func TestKeysThatARangeHasAbsorbedStillWeighOnceAnEarlierUpgradeHasFailed(t *tes
 		t.Errorf("eleven keys and a range weigh %d", x.Locked())
 	}
 }
+
+// Rule 14.2. A call of two frames is folded while another call's part has some of its keys. That part then goes back.
+func TestKeysThatWereFoldedBesideAnOpenCallStillWeigh(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 10})
+	x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.take(inWay, 4, 19)
+	d.take(inWay, 5, 0)
+	failing, _ := x.launch(lockAllOf(inTable4(keyspace.Exclusive, 5, 4), exclusively(5, consecutive(0, 1))))
+	x.timeOut(failing, 20*time.Millisecond)
+	x.launch(lockAllOf(inTable4(keyspace.Exclusive, 0, 20), inTable4(keyspace.Shared, 100, 1)))
+	d.run(50 * time.Millisecond)
+	inWay.release()
+	if d.run(50 * time.Millisecond); x.Locked() != 21 {
+		t.Errorf("it weighs %d", x.Locked())
+	}
+}
