@@ -143,6 +143,7 @@ func TestCallersThatWaitForLocksAreNoOverload(t *testing.T) {
 	holder := dial(t, cluster, rowlock.WithLease(time.Minute)).Begin()
 	_, err := holder.LockTable(soon(t), table, x)
 	wantErr(t, err, nil)
+	wantErr(t, holder.Prepare(soon(t), "holder"), nil) // so many goroutines can stop this process, and no lease then keeps the lock (rule 12.6)
 	var callers sync.WaitGroup
 	var failure atomic.Pointer[error]
 	for round := range int64(2) {

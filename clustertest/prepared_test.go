@@ -179,9 +179,9 @@ func TestWhatIsLeftOfAPreparedTransactionThatHasLostAShardIsCleared(t *testing.T
 	}
 }
 
+// It runs by itself, since under the race detector some of its client's steps take a third of a lease.
 func TestATransactionInMostOf4096ShardsIsPreparedAndAttached(t *testing.T) {
 	suite.Long(t)
-	t.Parallel()
 	c := dial(t, localtest.Start(t, local.Config{Nodes: 1, Shards: 4096}))
 	txn, keys := c.Begin(), make([]int64, 6000)
 	for i := range keys {

@@ -171,8 +171,8 @@ func TestAKeyThatSeveralCallsNameCountsOnce(t *testing.T) {
 }
 
 // With keys enough for several requests to each shard, and beside a call that is refused.
+// It runs by itself, since under the race detector it takes half a million page faults.
 func TestBigOverlappingCallsThatFitAreAllGranted(t *testing.T) {
-	t.Parallel()
 	const limit = 1500
 	c, table := dial(t, shared), newShardedTable()
 	setTable(t, table, "--exact-limit", "1500")

@@ -1,8 +1,8 @@
 # Tests that allow no abort, on a host that stalls their processes
 
-- **Problem.** Three tests on real processes failed on a host that took up to half of the CPU away. Each allows no transaction to fail.
+- **Problem.** Six tests on real processes failed on a host that took up to half of the CPU away. Each allows no transaction to fail.
 - **Options.** Make the product ride out those stalls; give the tests the cores of their lane; or judge by the rule that applies to a stall.
-- **Choice.** The two drills run by themselves. The test of `LockAll` accepts a victim only if it has measured a stall during that call. No limit, rate or seed has changed.
+- **Choice.** Four run by themselves, and one prepares its holder. The test of `LockAll` accepts a victim only if it has measured a stall during that call. No limit, rate or seed has changed.
 - **Deciding number.** Beside two other clusters, a drill's processes stood still for up to 1.26 s, and an owner's longest lease is 1 s.
 - **Status.** It stands. No second model has checked the changed tests yet.
 
@@ -39,3 +39,14 @@ So a paused client and a failover in the following second would make a cycle lat
 | the process is paused for 0.25 to 0.4 s, again and again | 20 | all pass, with two victims |
 | the client has the planted bug `no-recall` | 5 | all fail |
 | the client ignores recalls, but still steps aside when its wait is long | 5 | all pass. Whether the old test would have was not tried |
+
+## Stalls under the race detector
+
+`TestCallersThatWaitForLocksAreNoOverload` showed [a bug of the client](bugs/a-long-lease-put-off-a-busy-clients-renewals.md). With that fixed it passed three runs of three, beside loops that took half of each core.
+But its process had 6 to 13 GB, and a timer of 20 ms came 0.9 to 1.1 s late three times. Twice 3 GB were given back meanwhile, presumably the detector's shadow memory.
+That is close to the 1.5 s of rule 12.6. The test had relied on a lease of a minute to ride out such pauses, so its holder is now prepared, as the changelog advises.
+
+`TestBigOverlappingCallsThatFitAreAllGranted` and `TestATransactionInMostOf4096ShardsIsPreparedAndAttached` each lost a lease in one run of their package. The second one's node logged no stall.
+That did not repeat in 15 runs of each on starved cores, seven of them with `-race`, so **its cause is not proved**.
+Under the detector the first takes 500,000 page faults, and allocates 500 MB to grow write buffers. The second has steps of 0.3 to 0.45 s in its client. Side by side on starved cores, both had steps of 1 s.
+They now run by themselves.

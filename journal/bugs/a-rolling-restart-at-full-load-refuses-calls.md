@@ -35,3 +35,6 @@ So eight cores leave that load little room, which is [the open case of a full ma
 | and without that turn | 0 of 9, with a failure stopped at 2.5 GB | 1.43, 1.71, 1.65, 1.11, 1.06, 0.77, 0.93, 0.60, 1.41 |
 
 In a dump of such a run, 149,000 goroutines stood in the drill's recorder, which bounds nobody.
+
+Six more runs were made soon after 8b3523fc, while the host stole 0.10 to 0.18 cores. Four passed, with pauses of 0.18 to 1.43 s.
+One was stopped at 4 GB after 30 s, so a quiet host is not enough. One was stopped after 70 s at 1.2 GB, and may only have been checking its history.

@@ -14,12 +14,15 @@ Ids: none (found later). State: open.
 
 **Cause.** Not traced.
 
-**Attempts.** None yet.
+**Attempts.** The `TryLock` was sought on three real nodes, and did not repeat. 150 callers at a time each waited for a coarsened range, for a key outside it that another shared, and for a free key.
+A third client tried the free key, the shared one, and that one again as soon as its release was confirmed. None was refused in 113,842 scenes. Ranges that were asked for, and faults, were not part of that.
+Its record is gone, and allowed two causes: rule 4.6, or [a call that had stepped aside 16 times](a-call-behind-ranges-held-up-keys-outside-them.md), which has been fixed.
 
 **Test.** None yet.
 
 **More, around 300797dc.** `rowlock-lab chaos audit --nodes 3 --rate 500 --api --kinds pause-long-lease,past-lease` failed on busy cores, with yields that had no reason, and a displaced prepared `Release` that took 14 s.
-`TestPromisesHoldUnderFaults` failed once on three starved cores, with first calls that waited for up to 0.5 s for free keys.
+First calls that waited for up to 0.5 s for free keys have been [traced and fixed](a-handful-was-kept-outside-after-a-jam.md). The wait of 0.83 s may have been the same.
+Two tests [lost a lease in one run](../stalls-in-tests-that-allow-no-abort.md#stalls-under-the-race-detector) under the race detector.
 
 **Leads from model-run readings, not reproduced.** pgfence's `Install` takes over any column that is named `fence`, so writes would overwrite a user's own. A connection's cached layout could miss that `search_path` now leads to a partitioned table.
 An `Attach` that is cut short by `Close` may say `ErrAborted` of a whole transaction, and one that meets a full owner says `ErrLimit` after it has aborted the earlier client. A backup whose line ends were changed is read without its checksum.
