@@ -94,6 +94,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A handful of transactions were kept outside a table whose jam had ended](a-handful-was-kept-outside-after-a-jam.md) |
 |  | [Keys that were folded beside an open call did not weigh](keys-that-were-folded-beside-an-open-call-did-not-weigh.md) |
 |  | [A sharded grant showed a fence that it had given back](a-sharded-grant-showed-a-fence-that-it-had-given-back.md) |
 |  | [A mistyped name stayed with a migrated folder](a-mistyped-name-stayed-with-a-migrated-folder.md) |
