@@ -10,7 +10,7 @@ Ids: none (found later). State: fixed.
 
 **Fix.** [The client renews at the standby too](../renewals-at-standbys.md). It is then known to be alive, and has no connection to make.
 
-**Cost.** A connection to each standby. A far client is protected only once that has been made, which is three or four round trips after its branch was mirrored or the standby was named.
+**Cost.** A connection to each standby. A far client is protected [only once that has been made](a-far-client-that-must-connect-misses-a-promotion.md), which is three or four round trips after its branch was mirrored or the standby was named.
 A move's next owner is not dialled ahead, so a pause at the end of a slow move can still cost awaited locks (rule 17.9).
 
 **Test.** `TestAnAwaitedSettlementOutlivesItsOwner` in `lab/sim/world`. All six of its cases failed before.

@@ -184,13 +184,32 @@ func TestAnAwaitedSettlementAndItsCallOutlastASlowFailover(t *testing.T) {
 	}
 }
 
-// Rules 26.2 and 17.2. Its client has never had a use for the standby.
+// A hindrance is what keeps a settlement's client from a promoted standby. If it is young, the owner fails just after its grant.
+type hindrance struct {
+	roundTrip, pause, outage time.Duration
+	young                    bool
+}
+
+// Rules 26.2 and 17.2.
 func TestAnAwaitedSettlementOutlivesItsOwner(t *testing.T) {
-	for name, trouble := range map[string]struct{ roundTrip, pause, outage time.Duration }{
+	wantSettlementKept(t, map[string]hindrance{
 		"far from all other nodes":  {roundTrip: 350 * time.Millisecond},
 		"paused at the promotion":   {pause: 950 * time.Millisecond},
 		"cut off at that promotion": {outage: 850 * time.Millisecond},
-	} {
+	})
+}
+
+func TestAFarSettlementOutlivesItsOwnerThoughItMustYetConnectToTheStandby(t *testing.T) {
+	suite.KnownIssue(t)
+	wantSettlementKept(t, map[string]hindrance{
+		"just mirrored":            {roundTrip: 350 * time.Millisecond, young: true},
+		"cut off at the promotion": {roundTrip: 80 * time.Millisecond, outage: 950 * time.Millisecond},
+	})
+}
+
+// wantSettlementKept has a client that has never had another use for the standby.
+func wantSettlementKept(t *testing.T, hindrances map[string]hindrance) {
+	for name, trouble := range hindrances {
 		for _, power := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", loss of power is ", power), func(t *testing.T) {
 				d := newBed(1, time.Millisecond)
@@ -204,9 +223,11 @@ func TestAnAwaitedSettlementOutlivesItsOwner(t *testing.T) {
 				settlement.Durable, payment.Durable = true, true
 				settlement.lock(tables[0], keyspace.Exclusive, 1, ignore)
 				d.take(payment, tables[1], 1)
-				d.run(time.Second)
-				d.sever(c)
-				d.run(3 * time.Second)
+				if d.run(100 * time.Millisecond); !trouble.young {
+					d.run(900 * time.Millisecond)
+					d.sever(c)
+					d.run(3 * time.Second)
+				}
 				outcome := payment.outcomeOf(tables[0], 1)
 				d.Crash(&owner.Process, power)
 				for served := false; !served; _, served = standby.Owner.Txns(tables[0], func(*locktable.Branch) {}) {
