@@ -36,9 +36,6 @@ func (r *run) checkCopy(shard int) {
 			v.mirrored = append(v.mirrored, b.txn)
 		}
 	}
-	if r.Memory < ampleMemory { // either end may have given the stream up
-		return
-	}
 	if !idle || !v.open || standby.Record(shard).Stream != record.Stream || r.Record(shard) != record || r.disturbed(r.Now, v.node.Host|standby.Host) {
 		return
 	}
@@ -46,6 +43,9 @@ func (r *run) checkCopy(shard int) {
 	standby.Owner.Txns(shard, func(b *locktable.Branch) {
 		copied.branches = append(copied.branches, branch{r.txn(b.ID.Seq), b.ID, digestOf(b)})
 	})
+	if r.Memory < ampleMemory && len(copied.branches) == 0 { // rule 26.8: it may have been discarded
+		return
+	}
 	r.counts.Compared += len(v.mirrored)
 	for _, b := range v.branches {
 		if slices.Contains(v.mirrored, b.txn) && !slices.Contains(copied.branches, b) {
@@ -91,11 +91,16 @@ func (r *run) checkOpening(shard int, was *view) {
 	if record.From != was.stream {
 		return
 	}
-	for _, t := range was.mirrored {
-		if mayBeShed := r.Memory < ampleMemory && t.stage != prepared; mayBeShed && !v.has(t) { // rule 26.8
+	mayBeDiscarded := len(v.branches) == 0
+	for _, b := range was.branches {
+		t := b.txn
+		if !slices.Contains(was.mirrored, t) {
 			continue
 		}
-		if was.has(t) && (!v.has(t) || t.lost != nil && t.lost.at == r.Now && !t.dropped) {
+		if r.Memory < ampleMemory && t.stage != prepared && !v.has(t) && (mayBeDiscarded || n.Owner.HasShed(shard, b.id)) { // rule 26.8
+			continue
+		}
+		if !v.has(t) || t.lost != nil && t.lost.at == r.Now && !t.dropped {
 			r.fail(Survives, "%s is promoted, and opens shard %d without the locks of %s", n.Name, shard, t)
 		}
 	}

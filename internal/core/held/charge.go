@@ -71,9 +71,6 @@ func (s *Store) ceiling(entries int) int64 {
 	if s.rationed {
 		ceiling = min(ceiling, m.scarceAbove())
 	}
-	if s.bound != 0 {
-		ceiling = min(ceiling, s.bound)
-	}
 	return ceiling
 }
 
@@ -81,9 +78,9 @@ func (s *Store) admits(bytes int64, entries int) bool {
 	return s.config.Memory.Used()+bytes <= s.ceiling(entries)
 }
 
-// fitsWithCopy reports whether a grant leaves room to queue it for a standby, which would otherwise have to be dropped.
-func (s *Store) fitsWithCopy(bytes int64) bool {
-	return s.config.Memory.Used()+2*bytes <= s.config.Memory.Limit()
+// fitsWithCopy reports whether a grant leaves room to queue it for a standby, which would otherwise have to be dropped, and fits there.
+func (s *Store) fitsWithCopy(h *Holding, bytes int64, entries int) bool {
+	return s.config.Memory.Used()+2*bytes <= s.config.Memory.Limit() && (s.config.CopyFits == nil || s.config.CopyFits(h, bytes, entries))
 }
 
 // admit charges bytes if the store admits them.
@@ -122,10 +119,22 @@ func (s *Store) Refund(bytes int64) {
 // Ration says whether growth is from now on refused all memory that is scarce.
 func (s *Store) Ration(on bool) { s.rationed = on }
 
-// Bound admits at most so many more bytes, until the function that it returns is called.
-func (s *Store) Bound(bytes int64) (done func()) {
-	s.bound = max(s.config.Memory.Used()+bytes, 1)
-	return func() { s.bound = 0 }
+// Outgrows reports whether memory is fuller than a branch of the size of b may make it.
+func (s *Store) Outgrows(b *Branch) bool { return !s.admits(0, b.entries) }
+
+// Size returns about how many bytes a copy of b would take, and its entries.
+func (s *Store) Size(b *Branch) (bytes int64, entries int) {
+	extra := s.config.Extra
+	bytes = branchBytes + extra.Branch
+	for _, h := range b.holdings {
+		bytes += holdingBytes + extra.Holding + tableBytes + extra.Table
+		for _, records := range [][]*record{h.records, h.coarse} {
+			for _, r := range records {
+				bytes += r.cost()
+			}
+		}
+	}
+	return bytes, b.entries
 }
 
 // Unbound admits any growth, even past the limit, until the function that it returns is called.

@@ -66,6 +66,12 @@ func (m *Memory) notePeak(used int64) {
 // ShortEntries is the most that a transaction can have and still be among the last to be refused memory.
 const ShortEntries = 32
 
+// KeptFrom returns how much of Left a transaction with so many entries may not take, in a Memory of limit bytes.
+func KeptFrom(entries int, limit int64) int64 {
+	m := Memory{limit: limit}
+	return m.ceiling(1) - m.ceiling(entries)
+}
+
 // ceiling returns how full m may be for a transaction to grow to the given number of entries.
 // The larger it is, the sooner it is refused, so each size leaves room for all smaller ones.
 // The last 4% are for links, and for growth that was estimated too low.

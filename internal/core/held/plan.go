@@ -115,7 +115,7 @@ func (s *Store) plan(h *Holding, a *Ask, p *Plan, mayCoarsen bool) {
 		for i := range p.Need {
 			bytes += p.Need[i].cost()
 		}
-		if !s.admits(bytes, h.Branch.entries+p.Entries-had) || h.Branch.Mirrored && !s.fitsWithCopy(bytes) {
+		if entries := h.Branch.entries + p.Entries - had; !s.admits(bytes, entries) || h.Branch.Mirrored && !s.fitsWithCopy(h, bytes, entries) {
 			p.Status = OverMemory
 		}
 	}

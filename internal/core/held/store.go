@@ -28,6 +28,8 @@ type Config struct {
 	// Changed is told of each change to a branch that is Mirrored, once it has been applied.
 	// The change is only lent. It must not re-enter the store.
 	Changed func(*Branch, *Change)
+	// CopyFits, unless nil, is asked before a branch that is Mirrored grows by so many bytes in h, to so many entries in all.
+	CopyFits func(h *Holding, bytes int64, entries int) bool
 	// Inflated is told that thin grants have become a branch, perhaps from within Conflicts. They are only lent. It must not change the store.
 	Inflated func(b *Branch, first *Thin)
 }
@@ -59,8 +61,7 @@ type Store struct {
 	serial   uint64
 	bytes    int64
 	rationed bool
-	bound    int64 // unless 0, no ceiling is higher
-	unbound  bool  // there is no ceiling
+	unbound  bool // there is no ceiling
 	sizes    sizes
 
 	limitChanges uint64 // see Basis

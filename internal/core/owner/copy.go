@@ -87,7 +87,7 @@ func (s *shard) answerBatch(batch *wire.Changes) *wire.Ack {
 	return &wire.Ack{
 		Shard: batch.Shard, Stream: in.stream, Position: in.position,
 		Missed: batch.Probe && in.position < batch.Position, Discarded: in.discarded,
-		Sheds: in.sheds, Shed: in.shed, Room: s.o.config.Memory.Left(),
+		Sheds: in.sheds, Shed: in.shed, Room: s.o.config.Memory.Left(), Memory: s.o.config.Memory.Limit(),
 	}
 }
 
@@ -229,7 +229,7 @@ func (s *shard) continueStream(epoch uint64) *stream {
 		return nil
 	}
 	st := &stream{to: s.record.Standby, number: s.record.Stream, phase: caughtUp, heed: named, members: map[*branch]*member{}}
-	st.room = s.o.config.Memory.Left() // a guess, until its first answer
+	st.room, st.memory = s.o.config.Memory.Left(), s.o.config.Memory.Limit() // a guess, until its first answer
 	s.streams = append(s.streams, st)
 	return st
 }

@@ -2,20 +2,23 @@ package owner
 
 import (
 	"errors"
+	"slices"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
+	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
 
 // This file says what becomes of a copy whose node is short of lock memory.
 //
 //  1. One without prepared locks is discarded. One with them never is, since their owner may be failing.
-//  2. It sheds a branch that is not prepared and does not fit: all of it, and for good. Every answer says so until the owner has heard.
-//     So nothing that is answered relies on that branch's copy, and a promotion reports it lost.
-//  3. It takes every change of a prepared branch. So the owner refuses such a branch more than the room of which it last heard.
+//  2. It sheds a branch that is not prepared and does not fit: all of it. Every answer says so until the owner has heard.
+//     So nothing that is answered relies on that branch's copy, and a promotion reports it lost. It enters the stream again once it fits.
+//  3. It takes every change of a prepared branch. So the owner refuses such a branch more than the room for its size of which it last heard.
 //     That news can be out of date. The difference comes out of the node's reserve, and beyond that passes its limit.
-//  4. A standby that lacks a branch stays named until another has caught up. No such copy is newly named, or ends a move.
+//  4. A standby that lacks a branch stays named until it has that again, or another has caught up. No such copy is newly named, or ends a move.
 
 var errNoRoom = errors.New("it has no lock memory for the copy")
 
@@ -62,12 +65,19 @@ func (s *shard) fitEntry(e *wire.Entry) error {
 		}
 		return nil
 	}
+	had := s.locks.Store().Bytes()
 	err := s.replayEntry(id, e)
-	if hasPrepared && errors.Is(err, errNoRoom) {
+	if hasPrepared && (errors.Is(err, errNoRoom) || err == nil && e.Head == nil && len(e.Change) > 0 && s.crowdsOut(b, had)) {
 		s.shed(id)
 		return nil
 	}
 	return err
+}
+
+// crowdsOut reports whether a change to b has grown a standby's copy, from so many bytes, into the room of smaller transactions.
+func (s *shard) crowdsOut(b *branch, had int64) bool {
+	store := s.locks.Store()
+	return s.standsBy() && b.prepared == nil && store.Bytes() > had && store.Outgrows(b.locks.Held)
 }
 
 func (s *shard) shed(id deadlock.TxnID) {
@@ -89,38 +99,65 @@ func (in *intake) forgetShed(heard uint64) {
 
 // A shortage is what an owner has heard of a copy's want of room.
 type shortage struct {
-	sheds uint64 // as in wire.Ack
-	room  int64  // likewise
-	lacks int    // members that have been shed
+	sheds   uint64     // as in wire.Ack
+	room    int64      // likewise
+	memory  int64      // likewise
+	lacks   int        // members that are lacking
+	retryAt clock.Time // when to look which of those fit
 }
 
 // noteShortage comes before anything is answered for the entries that ack covers.
 func (s *shard) noteShortage(st *stream, ack *wire.Ack) {
 	for _, shed := range ack.Shed {
 		if m := st.members[s.branches[deadlock.TxnID{Client: shed.Client, Seq: shed.Txn}]]; m != nil && !m.shed && m.entered <= shed.Entry {
-			m.shed, m.acked, st.lacks = true, allChanges, st.lacks+1
+			if !m.lacking {
+				st.lacks++
+			}
+			m.shed, m.lacking, m.acked, st.retryAt = true, true, allChanges, s.now.Add(probeIdleEvery)
 			s.payLater(m.branch)
 			s.stir()
 		}
 	}
-	st.sheds, st.room = max(st.sheds, ack.Sheds), ack.Room
+	st.sheds, st.room, st.memory = max(st.sheds, ack.Sheds), ack.Room, ack.Memory
+	if st.lacks > 0 && st.phase == caughtUp && !st.whole && st.left == 0 && s.now >= st.retryAt {
+		st.left, st.retryAt = len(s.list), s.now.Add(probeIdleEvery)
+	}
 }
 
-// noteEnded is for a member that leaves st.
-func (s *shard) noteEnded(st *stream, m *member) {
-	if m.shed {
-		if st.lacks--; st.lacks == 0 {
+// mayEnterAgain waits for the end of an earlier image, whose rest the copy would take for part of the new one.
+func (s *shard) mayEnterAgain(st *stream, m *member) bool {
+	b := m.branch
+	return m.shed && m.image == nil && b.mirrored && st.heed == named && !st.whole && st.fits(s.locks.Store().Size(b.locks.Held))
+}
+
+// stopLacking is for a member that leaves st, or whose change the copy has acknowledged.
+func (s *shard) stopLacking(st *stream, m *member) {
+	if m.lacking {
+		if m.lacking, st.lacks = false, st.lacks-1; st.lacks == 0 {
 			s.stir()
 		}
 	}
 }
 
-// standbysRoomFor is rule 3. It returns how many bytes a call may add to b.
-func (s *shard) standbysRoomFor(b *branch) (bytes int64, isBounded bool) {
-	if b.isPrepared() {
-		if st := s.streamTo(s.record.Standby); st != nil {
-			return st.room - st.charged, true
-		}
+// fits reports whether the copy has room for so many more bytes of a branch with so many entries.
+func (st *stream) fits(bytes int64, entries int) bool {
+	return bytes <= st.room-st.charged-held.KeptFrom(entries, st.memory)
+}
+
+// fitsAtStandby is rule 3, and held.Config.CopyFits.
+func (s *shard) fitsAtStandby(h *held.Holding, bytes int64, entries int) bool {
+	if !branchOf(locktable.BranchOf(h)).isPrepared() {
+		return true
 	}
-	return 0, false
+	st := s.streamTo(s.record.Standby)
+	return st == nil || st.fits(bytes, entries)
+}
+
+// HasShed reports whether a shard's latest copy has shed a transaction's branch, and its owner may not have heard.
+func (o *Owner) HasShed(number int, id deadlock.TxnID) (has bool) {
+	s := o.shards[number]
+	s.look(0, func() {
+		has = slices.ContainsFunc(s.intake.shed, func(c *wire.Cutoff) bool { return c.Client == id.Client && c.Txn == id.Seq })
+	})
+	return has
 }

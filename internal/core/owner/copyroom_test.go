@@ -157,3 +157,54 @@ func TestAPrepareIsNotConfirmedWhileACandidateThatLacksItMayBeNamed(t *testing.T
 	c.fillMemory(100)
 	s.wantUnconfirmedPrepare(p, 4)
 }
+
+func TestAShedBranchIsCopiedAgainOnceItFits(t *testing.T) {
+	s, p, b := newPreparedPair(t)
+	free := b.fillMemory(100)
+	s.ok(p, lockOf(2, 2, span(100, 5000)...))
+	free()
+	free = b.fillMemory(70)
+	s.pass(3*probeIdleEvery, p)
+	if s.wantSilent(true); b.shards[0].intake.sheds != 1 {
+		t.Error("it has been sent again without room")
+	}
+	free()
+	s.pass(3*probeIdleEvery, p)
+	s.wantSilent(false)
+	s.failover()
+	b.wantLost(1, []uint64{1, 2, 3})
+	b.wantHeld(2)
+	b.wantHeld(200)
+}
+
+func TestTheCopyOfALargeTransactionLeavesRoomForShortOnes(t *testing.T) {
+	for name, txn := range map[string]uint64{"prepared": 1, "beside a prepared one": 2} {
+		t.Run(name, func(t *testing.T) {
+			s, p, b := newPreparedPair(t)
+			s.ok(p, lockOf(txn, 2, span(100, 300)...))
+			defer b.fillMemory(80)()
+			s.pass(probeIdleEvery, p)
+			for i := range 300 {
+				p.send(lockOf(txn, uint64(3+i), int64(1000+i)))
+				s.settle()
+			}
+			if memory := b.config.Memory; memory.Peak() > memory.Limit()*85/100 {
+				t.Errorf("it has used %d bytes of %d", memory.Peak(), memory.Limit())
+			}
+		})
+	}
+}
+
+func TestAPreparedCallThatHasWaitedIsRefusedWhatItsStandbyHasNoRoomFor(t *testing.T) {
+	s, p, b := newPreparedPair(t)
+	s.ok(p, lockOf(4, 1, 100))
+	id := p.send(lockOf(1, 2, span(100, 500)...))
+	defer b.fillMemory(95)()
+	if s.pass(probeIdleEvery, p); p.answer(id) != nil {
+		t.Fatal("it has not waited")
+	}
+	s.ok(p, releaseOf(4))
+	if s.settle(); p.answer(id).GetStatus() != wire.Status_OVER_MEMORY {
+		t.Errorf("it is not refused, and the standby has used %d bytes of %d", b.config.Memory.Peak(), b.config.Memory.Limit())
+	}
+}

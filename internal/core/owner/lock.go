@@ -41,9 +41,6 @@ func (s *shard) lockKeys(ss *Session, b *branch, r *wire.Request) {
 	}
 	b.lastCall, req.LeavesShadow = s.now, ss.lease > wire.DefaultLease
 	req.Repeated = r.AgeNs > 0 && ss.repeatsSince(req.Began)
-	if room, isBounded := s.standbysRoomFor(b); isBounded {
-		defer s.locks.Store().Bound(room)()
-	}
 	result := s.locks.Lock(b.locks, req, s.now)
 	hasNoRoom := first && result.Outcome == locktable.Refused && result.Why == held.OverMemory
 	if r.Mirror && !hasNoRoom {

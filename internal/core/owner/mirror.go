@@ -132,7 +132,7 @@ func (s *shard) streamEnd(b *branch) {
 			e.End, m.image, m.behind = true, nil, nil
 			st.push(s.charge(st, e))
 			delete(st.members, b)
-			s.noteEnded(st, m)
+			s.stopLacking(st, m)
 		}
 	}
 }

@@ -194,6 +194,7 @@ func (s *shard) advance(st *stream, position uint64) {
 		for _, it := range items {
 			if bytes += it.bytes; it.of != nil && it.changes > it.of.acked {
 				it.of.acked, members = it.changes, append(members, it.of)
+				s.stopLacking(st, it.of)
 			}
 		}
 		s.refund(st, bytes)

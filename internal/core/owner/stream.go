@@ -69,6 +69,7 @@ type member struct {
 	branch  *branch
 	entered uint64      // the number of its first entry
 	shed    bool        // the copy has had no room for it
+	lacking bool        // it is shed, or has entered again and is not acknowledged yet
 	acked   uint64      // the copy has so many of branch.changes
 	image   *held.Image // until it has been read
 	behind  []item      // that image
@@ -175,6 +176,8 @@ func (s *shard) noteFull(st *stream) {
 func (s *shard) visit(st *stream, b *branch) (effort int) {
 	if m := st.members[b]; m == nil && (st.whole || b.mirrored) {
 		effort = s.enter(st, b)
+	} else if m != nil && s.mayEnterAgain(st, m) {
+		effort = s.enter(st, b)
 	} else if m != nil {
 		s.freshen(st, m)
 	}
@@ -195,6 +198,9 @@ func (s *shard) visit(st *stream, b *branch) (effort int) {
 // enter returns the effort.
 func (s *shard) enter(st *stream, b *branch) (effort int) {
 	m := &member{branch: b, entered: st.queued + 1}
+	if shed := st.members[b]; shed != nil {
+		m.lacking, shed.lacking = true, false
+	}
 	if st.members[b] = m; !b.mirrored {
 		m.acked = b.changes
 	}

@@ -162,7 +162,9 @@ type Ack struct {
 	Sheds uint64    `protobuf:"varint,6,opt,name=sheds,proto3" json:"sheds,omitempty"`
 	Shed  []*Cutoff `protobuf:"bytes,7,rep,name=shed,proto3" json:"shed,omitempty"`
 	// How many bytes of lock memory its node has left, apart from its reserve.
-	Room          int64 `protobuf:"zigzag64,8,opt,name=room,proto3" json:"room,omitempty"`
+	Room int64 `protobuf:"zigzag64,8,opt,name=room,proto3" json:"room,omitempty"`
+	// All of that node's lock memory, which says how much of the room is only for short transactions.
+	Memory        int64 `protobuf:"varint,9,opt,name=memory,proto3" json:"memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *Ack) GetShed() []*Cutoff {
 func (x *Ack) GetRoom() int64 {
 	if x != nil {
 		return x.Room
+	}
+	return 0
+}
+
+func (x *Ack) GetMemory() int64 {
+	if x != nil {
+		return x.Memory
 	}
 	return 0
 }
@@ -680,7 +689,7 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\brevision\x18\b \x01(\x03R\brevision\x12\x14\n" +
 	"\x05whole\x18\t \x01(\bR\x05whole\x12\x14\n" +
 	"\x05sheds\x18\n" +
-	" \x01(\x04R\x05sheds\"\xd9\x01\n" +
+	" \x01(\x04R\x05sheds\"\xf1\x01\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12\x1a\n" +
@@ -689,7 +698,8 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\tdiscarded\x18\x05 \x01(\tR\tdiscarded\x12\x14\n" +
 	"\x05sheds\x18\x06 \x01(\x04R\x05sheds\x12(\n" +
 	"\x04shed\x18\a \x03(\v2\x14.rowlock.wire.CutoffR\x04shed\x12\x12\n" +
-	"\x04room\x18\b \x01(\x12R\x04room\"H\n" +
+	"\x04room\x18\b \x01(\x12R\x04room\x12\x16\n" +
+	"\x06memory\x18\t \x01(\x03R\x06memory\"H\n" +
 	"\x06Cutoff\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x10\n" +
 	"\x03txn\x18\x02 \x01(\x04R\x03txn\x12\x14\n" +
