@@ -45,6 +45,8 @@ Each has a history in `lab/check/testdata` that the old checker accepted.
 | the errors of rules 12.6 and 12.7 after any fault of the client, if anybody had waited for it anywhere | The fault must lie between the client and that owner. The wait must be in the shard that ends the branch, or at the node that sends `CUT_OFF`. |
 | any cycle of which no owner has a call, if each client had some fault | Rule 12.5. Each must be cut off from the owner that it asks, and no waiter and its holder may both reach their own locks. |
 | a prepared transaction's call that no owner has, after any fault of its client | Rule 27.2. It counts unless that client is also cut off from an owner of its locks. |
+| no comparison of copies when memory is short | Rule 26.8. Only an empty copy is passed over. An earlier version of this entry said so before the code did. |
+| the loss of any unprepared branch in a promotion, when memory is short (c587af2a) | Rule 26.8. The copy must be empty, or must have shed that very branch. |
 | any number of passes | Rule 4.3 is counted for calls of one key, against the seed's own bound. Rules 4.9, 13.3 and 23.4 name those who may pass beyond it. |
 | a yield to any queue with two rivals | Rule 22.4. The most that were ahead, times the longest stay, plus the longest that one had queued, must reach 100 ms. |
 | a prepared cycle of any age, if each client had met some fault in the last 2 s | Rule 27.9. The 2 s grow only by the time for which even the best placed client was cut off. |
@@ -76,4 +78,4 @@ The last is caught as a survivor that removes its voter, and not yet as two grou
 
 - Only spelled-out tests catch these planted bugs of membership, of which the search once found the first three: two of three keepers change the keepers, half of four seats start, a plan leaves out two while a seat is added, and a hand-over outlasts another plan. The last was tried with the new schedules, in vain.
 - The floods of `callers`, the jam, Java's runs, `large-step` and `TestAChainHasNoVictim` use real leases, and so still need CPU, as rule 12.5 does. CI gives each lane its own cores, and on under four it names the runs of the race detector that it leaves out. Only the chain has gained a simulated twin, `TestALongChainUnwindsWithNoVictim`.
-- The oracle takes any node for the standby of a mirrored transaction, and does not require mirroring while memory is short. It counts no passes of a call for several keys, and compares no copies while memory is short. It sees no unsent call of a transaction that holds only parts, and lets a call that coarsens wait as a range would.
+- The oracle takes any node for the standby of a mirrored transaction, and does not require mirroring while memory is short. It counts no passes of a call for several keys, and while memory is short it does not compare an empty copy. It takes a standby's word for what it has shed. It sees no unsent call of a transaction that holds only parts, and lets a call that coarsens wait as a range would.

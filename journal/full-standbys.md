@@ -20,8 +20,17 @@
 ## Why nothing partial is promoted
 
 A branch is shed whole, and its later entries are ignored. Only the entry with which a branch enters the stream is marked as the first, so a later head cannot bring it back without its keys.
-Every answer lists the shed branches until a batch shows that the owner has heard. So no answer that covers a `Prepare` reaches the owner without that news, and the `Prepare` waits for another standby.
+Every answer lists the shed branches until a batch shows that the owner has heard. So no answer that covers a `Prepare` reaches the owner without that news, and the `Prepare` waits until a standby has the branch.
 The news names an entry's number, because the transaction may have begun another branch in the shard since.
+
+## What the first version got wrong
+
+A model-run check from outside found three faults in it: [a shed branch never came back](bugs/a-shed-branch-was-never-copied-again.md), [large copies took the room of short transactions](bugs/large-copies-took-the-room-of-short-transactions.md), and [waiting calls were not held to the room](bugs/waiting-calls-overfilled-a-standby.md).
+
+Two other ways to bring a branch back were only reasoned about. A new stream to the same node would drop the only copy of the prepared locks while it filled. A retry that ignored the branch's size would crowd the standby each second, and so discard its other copies.
+
+The way back was simulated with little memory and prepared transactions in every seed, and a look every 5 ms. In 5,364 seeds, branches entered again 19,193 times, and no copy differed or lost locks.
+One of those seeds ended a cycle late, after a move, a pause and a failover, with a slow client. No branch entered again in it.
 
 ## A wrong guess
 
