@@ -30,7 +30,7 @@ A model-run check from outside found three faults in it: [a shed branch never ca
 Two other ways to bring a branch back were only reasoned about. A new stream to the same node would drop the only copy of the prepared locks while it filled. A retry that ignored the branch's size would crowd the standby each second, and so discard its other copies.
 
 The way back was simulated with little memory and prepared transactions in every seed, and a look every 5 ms. In 5,364 seeds, branches entered again 19,193 times, and no copy differed or lost locks.
-One of those seeds ended a cycle late, after a move, a pause and a failover, with a slow client. No branch entered again in it.
+One of those seeds ended a cycle late, after a move, a pause and a failover, with a slow client. No branch entered again in it, and the earlier code fails it at the same instant. It was not traced.
 
 ## A wrong guess
 

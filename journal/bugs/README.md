@@ -124,6 +124,9 @@ These are fixed.
 |  | [The recorder of histories missed a doubt that began late in a call](the-recorder-missed-a-late-doubt.md) |
 |  | [A long lease put off a busy client's renewals](a-long-lease-put-off-a-busy-clients-renewals.md) |
 |  | [A standby with no room discarded its copy of prepared locks](a-standby-with-no-room-discards-prepared-locks.md) |
+|  | [A branch that a standby had shed was never copied to it again](a-shed-branch-was-never-copied-again.md) |
+|  | [Copies of large transactions took the room of short ones](large-copies-took-the-room-of-short-transactions.md) |
+|  | [Calls that had waited took a standby past its lock memory](waiting-calls-overfilled-a-standby.md) |
 |  | [A call is refused for the keys of a LockAll that is never granted](a-call-is-refused-for-keys-that-are-never-held.md) |
 |  | [A waiting replacement was planned again for each holder that left its way](a-replacement-was-planned-for-each-holder-that-left.md) |
 |  | [Where CPU was short, a flood of the public API got a bystander's connections closed](a-flood-took-every-turn-from-a-bystander.md) |
