@@ -29,7 +29,7 @@ func (r *run) auditQueues() {
 				r.fail(Live, "%s waits in shard %d for nobody", w.call, shard)
 			}
 		}
-		for _, w := range v.withoutReason(func(ahead, behind wait) claim { return r.mayReserve(v, ahead, behind.isRange() || behind.coarsens) }) {
+		for _, w := range v.withoutReason(func(ahead, behind wait) claim { return r.mayReserve(v, ahead, behind.isRange()) }) {
 			if r.lasts(OtherKeys, w.ask, 4*auditEvery) {
 				r.fail(OtherKeys, "%s waits in shard %d for a call that is stuck at other keys", w.call, shard)
 			}

@@ -43,7 +43,7 @@
 //     Its scope is then the key that stops it. If that holder has only stood in moving queues, gates count both as blocked.
 //  8. Under rules 6 and 7 a call steps aside, and gives back its parts in other tables. That is a retreat if it is its first, or
 //     is for a lock that was granted since its last. After 3 retreats rule 7 no longer narrows its scope. Rule 6 always does.
-//     But behind ranges that were asked for, it bars later ranges once 64 short ones have passed it. After 16 retreats it does so
+//     But behind ranges that were asked for, it bars later such ranges once 16 short ones have passed it. After 16 retreats it does so
 //     behind long ones too, and keeps its parts.
 //  9. A newcomer first passes the table's gate, which keeps it outside while the table is jammed.
 //  10. A call passes one that waits for its own transaction anyway. An upgrade is the usual case.
@@ -87,7 +87,7 @@
 //
 // So take the oldest call inside and in no tail, and suppose that every holder lets go in the end. At each key that it reserves it is the
 // oldest, so each grant that passes it counts, and after 64 it is overdue. If it leaves keys unreserved, that is under
-// rule 3, which stops it once at each key, or under rule 8, which ends once it bars ranges, unless coarsened ones follow one another.
+// rule 3, which stops it once at each key, or under rule 8, which ends once it bars ranges, unless coarsened ones keep coming.
 // Once it reserves all that it needs and binds everyone, it only waits for the present holders.
 // A call outside is let in when the jam ends, or after 64 others have been granted past it, or by the clock if nobody is.
 // Those that take its keys count under rule 5, so it is overdue in the end however often it is sent back out.

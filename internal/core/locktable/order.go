@@ -161,16 +161,17 @@ func (w *Wait) standsAsideForShortRange() bool {
 
 // barring returns the role of the entries, if any, that stop need if their wait bars it.
 func barring(need []held.Claim) class {
-	if !onlyKeys(need) {
+	if hasForm(need, held.Explicit) {
 		return confinable
 	}
 	return 0
 }
 
-// bars reports whether a later claim must leave alone even the keys that w does not reserve. One for keys never need.
+// bars reports whether a later claim must leave alone even the keys that w does not reserve. Only a range that was asked for
+// ever must. A call for keys need not, even if it coarsens, since they may all lie outside the range that w waits for.
 func (w *Wait) bars(form held.Form) bool {
-	oftenPassed := w.passedAside >= w.Branch.shard.config.Bounds.Passes && w.standsAsideForShortRange()
-	return form == held.Explicit && oftenPassed || form != held.Keys && w.hasHadEnoughRanges()
+	oftenPassed := w.passedAside >= min(w.Branch.shard.config.Bounds.Passes, wire.RetreatsForRanges) && w.standsAsideForShortRange()
+	return form == held.Explicit && (oftenPassed || w.hasHadEnoughRanges())
 }
 
 // hasHadEnoughRanges reports whether ranges that were asked for confine w, and could starve it.

@@ -6,7 +6,6 @@ import (
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
-	"rowlock/lab/suite"
 )
 
 const shared, exclusive = keyspace.Shared, keyspace.Exclusive
@@ -117,7 +116,6 @@ func TestPartsAndPlainCallsTakeAHotKeyInTurn(t *testing.T) {
 
 // Rule 10.1. In the end only the range from 0 to 5 is held, and a writer of keys 1 and 1001 waits for it.
 func TestACallThatCoarsensDoesNotWaitForARangeOutsideItsOwn(t *testing.T) {
-	suite.KnownIssue(t)
 	r := newRig(t, 10, 1<<30, Bounds{})
 	reader := r.lockAs(Granted, asRange(r.request(shared, ints(0, 5)...)))
 	r.open(Waiting, ints(1, 1001)...)
@@ -131,4 +129,16 @@ func TestACallThatCoarsensDoesNotWaitForARangeOutsideItsOwn(t *testing.T) {
 	if got := r.lock(settlement, exclusive, ints(2000)...).Outcome; got != Granted {
 		t.Errorf("the settlement's outcome is %d", got)
 	}
+}
+
+// Rule 10.3.
+func TestOnly16ShortRangesPassACallThatHasSteppedAside(t *testing.T) {
+	r := newRig(t, 10, 1<<30, Bounds{})
+	r.lockAs(Granted, asRange(r.request(shared, ints(0, 5)...)))
+	r.open(Waiting, ints(1, 11)...)
+	for range 16 {
+		r.finish(r.lockAs(Granted, asRange(r.request(shared, ints(10, 15)...))))
+	}
+	r.lockAs(Waiting, asRange(r.request(shared, ints(10, 15)...)))
+	r.open(Granted, ints(11)...)
 }

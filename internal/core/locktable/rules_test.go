@@ -119,9 +119,9 @@ func (w *world) binding(o, v *Wait, need []lock) []lock {
 
 // barred returns what o keeps from a later range without reserving it, because ranges have passed it too often.
 func (w *world) barred(o *Wait, need []lock) []lock {
-	oftenPassed := o.passedAside >= w.shard.config.Bounds.Passes && !o.cause.long() && need[0].Form == held.Explicit
+	oftenPassed := o.passedAside >= w.shard.config.Bounds.Passes && !o.cause.long()
 	if o.scope.extent == inRange && !o.scope.coarse && (oftenPassed || o.retreats > wire.RetreatsForRanges) {
-		return inTheWay(locksIn(o.need), where(need, isRange))
+		return inTheWay(locksIn(o.need), where(need, func(l lock) bool { return l.Form == held.Explicit }))
 	}
 	return nil
 }
