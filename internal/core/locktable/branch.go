@@ -90,6 +90,18 @@ func (s *Shard) Withdraw(b *Branch, h *held.Holding, first, last uint64, now clo
 	}
 }
 
+// WithdrawUnreserved is Withdraw for all that b has but the waits that may reserve something.
+func (s *Shard) WithdrawUnreserved(b *Branch, now clock.Time) {
+	s.now = now
+	for _, h := range b.Held.Holdings() {
+		for _, w := range slices.Backward(slices.Clone(holdingOf(h).waits)) {
+			if w.Manner != wire.Manner_WAIT || w.place == staged || w.place == outside || w.place == inTail {
+				s.cancel(w)
+			}
+		}
+	}
+}
+
 // Cancel is Withdraw for just w. Frames that are replacing it stay.
 func (s *Shard) Cancel(w *Wait, now clock.Time) {
 	s.now = now

@@ -247,11 +247,12 @@ func (s *shard) resumeAll(ss *Session, r *wire.Request) {
 }
 
 // resume moves b to a later session of its client, and reports whether that is still open.
+// Its waiting calls keep their reservations until the client repeats or undoes them. It does one or the other, since each may have been granted.
 func (s *shard) resume(b *branch, ss *Session) bool {
 	if !s.o.rebind(b, ss) {
 		return false
 	}
-	s.forgetRequests(b)
+	s.forgetSession(b)
 	if b.verdict != nil {
 		b.session.mu.Lock()
 		s.tellVictim(b)
@@ -261,13 +262,20 @@ func (s *shard) resume(b *branch, ss *Session) bool {
 	return true
 }
 
-// forgetRequests is for a branch that leaves its session. The client says again what is still so. A wait that stayed could be granted
-// after the client had given it up, and its answer be taken for that of a repeat.
+// forgetRequests is for a branch that leaves its client or its epoch.
 func (s *shard) forgetRequests(b *branch) {
+	if b.locks != nil {
+		s.locks.Withdraw(b.locks, nil, 0, math.MaxUint64, s.now, nil)
+	}
+	s.forgetSession(b)
+}
+
+// forgetSession is for a branch that leaves its session. The client says again what is still so.
+func (s *shard) forgetSession(b *branch) {
 	if s.dropDebts(b, len(b.debts)); b.locks == nil {
 		return
 	}
-	s.locks.Withdraw(b.locks, nil, 0, math.MaxUint64, s.now, nil)
+	s.locks.WithdrawUnreserved(b.locks, s.now)
 	s.reporter.Resumed(b.locks)
 	b.wanted.hiddenSince = 0
 	if b.locks.Progress() != wire.Progress_RUNNING {

@@ -233,6 +233,7 @@ func (s *shard) enlist(ss *Session, b *branch, r *wire.Request) bool {
 		if isLeftOver := r.Prepared.Creates && b.weight() == 0; !isLeftOver {
 			p.quietAt = max(p.quietAt, from.lastHeard().Add(wire.MaxTrust))
 		}
+		s.forgetRequests(b)
 		s.resume(b, ss)
 	}
 	s.markMirrored(b)

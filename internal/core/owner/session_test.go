@@ -123,7 +123,7 @@ func TestALaterSessionFencesAnEarlierOne(t *testing.T) {
 	}
 }
 
-func TestResumeKeepsLocksAndWithdrawsWaits(t *testing.T) {
+func TestResumeKeepsLocksAndWaitsUntilTheyAreUndone(t *testing.T) {
 	r := newRig(t, Config{})
 	a, b := r.connect(1), r.connect(2)
 	b.ok(lockOf(1, 1, 6))
@@ -136,8 +136,12 @@ func TestResumeKeepsLocksAndWithdrawsWaits(t *testing.T) {
 		t.Errorf("lost %v", lost)
 	}
 	b.ok(releaseOf(1))
+	b.gets(wire.Status_CONFLICT, inManner(wire.Manner_NO_WAIT, lockOf(4, 1, 6)))
+	undo := releaseOf(1)
+	undo.Op, undo.Call, undo.LastCall = wire.Op_UNDO, 2, 2
+	a.ok(undo)
 	r.pass(time.Minute, a, b)
-	b.ok(lockOf(2, 1, 6, 7)) // the one was only awaited, and the other's transaction has not been resumed
+	b.ok(lockOf(2, 1, 6, 7)) // the one has been undone, and the other's transaction has not been resumed
 	b.gets(wire.Status_CONFLICT, inManner(wire.Manner_NO_WAIT, lockOf(3, 1, 5)))
 	r.wantNothingLeft(a, b)
 }

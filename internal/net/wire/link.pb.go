@@ -34,7 +34,8 @@ const (
 	Op_PING Op = 2
 	// Asks where shards are. Answered by ROUTES.
 	Op_LOOKUP Op = 3
-	// Binds the client's transactions in the shard to this session, and withdraws their waits. A long list comes in several
+	// Binds the client's transactions in the shard to this session, and withdraws those of their waits that reserve nothing.
+	// The others keep their places, and can be granted, until they are repeated or undone. A long list comes in several
 	// requests. Each is answered with those that are lost, after a VICTIM for each that is one.
 	Op_RESUME Op = 4
 	// One part of a call: all that it wants in one table of the shard. It replaces whatever that call has there, held or awaited.

@@ -589,7 +589,20 @@ func TestAWideRangeIsPassedByAtMost64ShortRangesOfWriters(t *testing.T) {
 }
 
 func TestAnUpgradeKeepsItsPlaceThroughABreakOfItsConnection(t *testing.T) {
+	wantUpgradeFirst(t, func(d *bed, c *Client) { d.sever(c) })
+}
+
+// Rule 4.2. The reader's client is the first to find the next owner.
+func TestAnUpgradeKeepsItsPlaceThroughAMove(t *testing.T) {
 	suite.KnownIssue(t)
+	wantUpgradeFirst(t, func(d *bed, c *Client) {
+		d.Pause(&c.Process, 200*time.Millisecond)
+		d.Move(3, d.etcd.shards[4].owner.node, func(_, _ *Node) {})
+	})
+}
+
+func wantUpgradeFirst(t *testing.T, disturb func(*bed, *Client)) {
+	t.Helper()
 	d := newBed(1, time.Millisecond)
 	upgrader, passed := d.begin(d.Clients[0]), false
 	upgrader.lock(3, keyspace.Shared, 1, ignore)
@@ -601,7 +614,7 @@ func TestAnUpgradeKeepsItsPlaceThroughABreakOfItsConnection(t *testing.T) {
 	if d.run(20 * time.Millisecond); passed {
 		t.Fatal("a later reader was granted before the break")
 	}
-	d.sever(upgrader.client)
+	disturb(d, upgrader.client)
 	if d.run(time.Second); passed {
 		t.Error("a later reader was granted")
 	}

@@ -19,7 +19,7 @@ const (
 )
 
 // A herd is the waits of one client that are left out. Only the first is in the agenda, to see whether the client has fallen silent.
-// They are all of one session, since a new one withdraws the earlier waits before it makes any.
+// They are all of one session, since a new one resumes the earlier waits before it makes any. Its repeats say which have become holders.
 type herd = list.List[wait]
 
 // leaveOut reports whether a wait that has come of age need not be reported yet.
