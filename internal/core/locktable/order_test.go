@@ -6,6 +6,7 @@ import (
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 const shared, exclusive = keyspace.Shared, keyspace.Exclusive
@@ -141,4 +142,17 @@ func TestOnly16ShortRangesPassACallThatHasSteppedAside(t *testing.T) {
 	}
 	r.lockAs(Waiting, asRange(r.request(shared, ints(10, 15)...)))
 	r.open(Granted, ints(11)...)
+}
+
+// Rule 4.6.
+func TestACallReservesAllItsKeysBesideACrowdAtAnotherKey(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 10, 1<<30, Bounds{})
+	r.open(Granted, ints(-1)...)
+	for range crowd {
+		r.open(Waiting, ints(-1)...)
+	}
+	r.open(Granted, ints(1)...)
+	r.open(Waiting, ints(1, 2)...)
+	r.open(Waiting, ints(2)...)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 func waitOf(b *Branch) *Wait { return slices.Collect(b.Waits)[0] }
@@ -293,5 +294,21 @@ func TestMaxQueueHoldsForCallsThatComeFromAnotherKey(t *testing.T) {
 		if r.sleep(time.Second); r.waiting-bystanders != 4 {
 			t.Errorf("beside %d others, %d calls wait for one key", bystanders, r.waiting-bystanders)
 		}
+	}
+}
+
+// Rule 4.2 without the exception of rule 4.10.
+func TestACallNearItsDeadlineKeepsItsTurn(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newPacedQueue(t)
+	req := asHolder(r.request(exclusive, ints(0)...))
+	req.Deadline = r.clock.Add(20 * time.Millisecond)
+	hurried := r.lockAs(Waiting, req)
+	for range 3 {
+		r.queueAsHolder()
+		r.handOver(time.Millisecond)
+	}
+	if r.handOver(time.Millisecond) != hurried {
+		t.Error("a later call was granted first, though this one had 16 ms left")
 	}
 }
