@@ -56,7 +56,6 @@ type wait struct {
 	need     claim
 	retreats int
 	outside  bool
-	coarsens bool
 	inTail   bool
 	rank     clock.Time // when its owner takes it to have begun
 	ahead    *ask       // only to time the cycles that a queue's order makes
@@ -267,7 +266,6 @@ func (r *run) readWait(t *txn, w *locktable.Wait) wait {
 		for _, c := range w.Need() {
 			if c.Form == held.Coarsened {
 				found.need.add(claimOf(spanOf(c.Range), c.Mode))
-				found.coarsens = true
 			}
 		}
 	}
