@@ -4,7 +4,7 @@
 - **Options.** Restore each, or show that it cannot stand beside a higher promise. Order ranks above speed.
 - **Choice.** Rule 22.1 is restored, and rules 4.6 and 10.3 in part, each by deleting code. Rules 2.7 and 11.4 give way. Rules 4.10 and 22.2 stay open.
 - **Deciding number.** Overloaded keys are busy for 90% of simulated time, where the test required 96%.
-- **Status.** It stands. The rest of rules 4.6 and 10.3 is open too, by [a second reading](#a-second-models-reading).
+- **Status.** It stands. [A second reading](#a-second-models-reading) found more of rules 4.6 and 10.3 open, and [later attempts](#later-attempts) restored the latter.
 
 ## Restored, in whole or in part
 
@@ -49,3 +49,28 @@ A model that had not written these changes compared them with ae9974d2's rules, 
 | 4.11 | The eviction is accepted, since the last would have been refused without the fault. [The code fell short of the rule in two ways](bugs/max-queue-refused-the-first-and-missed-a-second-key.md), which are fixed. |
 
 It judged the two floors on speed to have been eased, and that acceptable as a recorded cost of order.
+
+## Later attempts
+
+All figures are from model-run simulations.
+
+| rule | what was tried | outcome |
+| --- | --- | --- |
+| 10.3 | Only ranges that were asked for are barred, and after 16 passes. | [Restored.](bugs/a-settlement-waits-for-a-range-outside-its-own.md) |
+| 4.6 | [A call reserved all its keys unless it had come through a tail, or was behind one that had.](figures/reserving-beside-a-crowd.patch) | The eleven tests of hot keys, piles and order in `lab/sim/world` passed. No other test was run to its end, so it is left out. It is the next thing to try. |
+| 22.2 | Holders had no backlog, so none yielded to a shard that was back. | Not kept. All who had come in 3 s left in 2 ms, and the bystanders' p99.9 in `TestAPileTakesOnlyWhatItsHeirHasToSpare` rose from about 5 ms to 46 and 61. That fails a fault test, but is no proof. |
+| 12.5 | A mirrored call did not wait for a failover while its client was in touch with no node. | Not kept. The calls still had not returned after 2 s, which was not traced. Nor could it help paused clients. |
+
+## Why rules 17.8 to 17.10 give way
+
+Nobody but their author has checked these arguments yet. The earlier rule bounded how long a doubt lasts, and how soon a dead client's locks go. Both are matters of time, and rank below a live transaction's keeping its locks (rules 17.1, 17.2 and 26.2). Rule 17.6 is untouched, since a transaction in doubt trusts nothing.
+
+**Rule 17.8.** A failover must wait out the owner's lease, which can be 3 s, or a key could be held twice. Nobody can confirm a lock meanwhile. So a doubt that ended with the client's 1.5 s would abort the mirrored transactions that rule 26.2 keeps.
+In a move, etcd can stall for any time with the hand-over's outcome unknown. If the two owners cannot reach each other, neither may then give trust. So any fixed bound aborts live transactions whose locks are all there, and the wait ends with the fault. A prepared transaction's locks outlast every lease, so to report their loss would be a false answer.
+This does not show that the first 10 s must be so long, nor that [two owners in touch](bugs/a-stall-of-etcd-during-a-move-aborts-its-holders.md) could not end the doubt.
+
+**Rule 17.9.** No client can renew in a frozen shard, and by the above a freeze has no bound. If the lease ran, any freeze of over 1.5 s would cost every live client its locks. The next owner can tell a dead client from a live one only once that has had the time to find it.
+This shows that some such time is needed, which grows with the round trip, and not that it must be 0.4 s and five round trips.
+
+**Rule 17.10.** Let the round trip be R. The last request that is answered before a break left at least R before it. After a second's break, TCP, TLS and one question take 3R. So a client hears nothing newer for 1 s + 4R, which is over 1.5 s once R passes 125 ms. An overloaded owner's queue adds to R.
+Rule 17.2 then needs a longer lease, and 1.85 s still keeps rule 12. From 50 to 125 ms the need comes only from the present pace of renewals and dials, so that part is not proved.

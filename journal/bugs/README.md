@@ -13,7 +13,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | --- | --- |
 |  | [A write is stale after an increment of its own transaction](a-write-is-stale-after-its-own-increment.md) |
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
-|  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A far client that must still connect misses a promotion](a-far-client-that-must-connect-misses-a-promotion.md) |
 |  | [Some cycles escape the rule for silent clients](some-cycles-escape-the-rule-for-silent-clients.md) |
@@ -95,6 +94,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A handful of transactions were kept outside a table whose jam had ended](a-handful-was-kept-outside-after-a-jam.md) |
 |  | [Keys that were folded beside an open call did not weigh](keys-that-were-folded-beside-an-open-call-did-not-weigh.md) |
 |  | [A sharded grant showed a fence that it had given back](a-sharded-grant-showed-a-fence-that-it-had-given-back.md) |

@@ -9,7 +9,7 @@ Ids: none (found later). State: fixed.
 **Cause.** So as not to starve, the call reserved all its keys. But only later ranges could starve it.
 
 **Fix.** Ranges always confine a call, so that exception has gone from the search for obstacles. It bars later ranges instead, as it already did after 64 short ones.
-A call that coarsens counts as one for a range. Otherwise the two kinds could take turns for ever.
+A call that coarsens at first counted as one for a range, which was [a bug](a-settlement-waits-for-a-range-outside-its-own.md).
 
 **Cost.** None was measured.
 

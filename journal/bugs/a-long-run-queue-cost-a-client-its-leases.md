@@ -13,6 +13,6 @@ Connections from `WithDialer`, and those on other systems than Linux, still wait
 
 **Test.** `TestAProcessWithSecondsOfWorkInItsRunQueueKeepsItsLeases` in `clustertest/admission_test.go`.
 
-**Still open.** The fix leaves out `WithDialer`, and all systems but Linux. No further fix has been tried yet.
+**Still open.** The fix leaves out `WithDialer`, and all systems but Linux. `TestAClientWithADialerKeepsItsLeaseThroughALongRunQueue` in `clustertest` shows that, and is marked as expected to fail.
 
 **A draft** is described with [the break on a long route](a-break-on-a-long-route-outlasts-the-lease.md).
