@@ -19,3 +19,6 @@ Ids: none (found later). State: open.
 | 4.10 | `TestACallNearItsDeadlineKeepsItsTurn`, likewise |
 | 12.5 | `TestACycleEndsInTimeThoughAllItsClientsAreCutOffFromEveryNode` in `lab/sim/world` |
 | 22.2 | `TestNobodyYieldsToAShardThatIsBack`, likewise |
+
+Rules 17.2, 17.9 and 27.2 were weakened again after e3ee674e. [Most of that is now restored or argued](../pauses-at-a-change-of-owners.md), but not two cases at a planned move.
+`TestAClientThatOnlyTheFormerOwnerHasHeardMayPauseAtTheEndOfASlowMove` in `internal/core/owner` is marked as expected to fail. `TestAClientThatTheNextOwnerHasHeardMayPauseAtTheEndOfASlowMove` has the case that is restored.
