@@ -67,6 +67,7 @@ Use it only when "rowlock status" says that the cluster waits for nodes that you
 
 Name each coordinator and keeper that does not answer with --stopped. That is your promise that it is not just out of reach.
 If enough keepers answer with their folders, that is all: the cluster keeps its id, and loses nothing unless several of those folders are old copies.
+One is enough if it lists no other keeper, as in a cluster of two nodes, or if it is beside an empty one of three.
 
 Otherwise the recovery is forced, and the cluster gets a new id.
 The promise is then that none of the stopped nodes will ever start again with its data folder or a copy of that: empty the folders first.
@@ -126,7 +127,8 @@ If FROM is dead, a full start still waits for it. Start it, or name it with --st
 	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {
 		list, err := t.MoveCoordinator(ctx, t.addr, api.MoveCoordinator{From: args[0], To: args[1], Stopped: stopped})
 		if err != nil && ctx.Err() != nil {
-			return fmt.Errorf(`the move has not finished, and may yet take effect: look at "rowlock status", and mend %s or name another node (%w)`, args[1], err)
+			return fmt.Errorf(`the move has not finished, and may yet take effect: look at "rowlock status", and mend %s. `+
+				`Unless the coordinators are fixed, you may name another node instead (%w)`, args[1], err)
 		} else if err != nil {
 			return err
 		} else if t.json {

@@ -205,9 +205,9 @@ func TestACoordinatorThatIsGoneIsMovedWithOneCommand(t *testing.T) {
 	c.wantCoordinators("n1 n2 n3")
 }
 
-func TestAMoveDoesNotTakeAnotherToTheSameNodeForItsOwn(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+// moveToAStalledNode begins to move n0's fixed seat to n3.
+func moveToAStalledNode(t *testing.T, nodes int) cluster {
+	c := start(t, local.Config{Nodes: nodes, Coordinators: 3, Shards: 4})
 	c.awaitEven()
 	c.stallDisk(c.Nodes()[3].Dir) // so the first move stays under way
 	go c.admin.MoveCoordinator(t.Context(), c.addr(1), api.MoveCoordinator{From: "n0", To: c.addr(3)})
@@ -215,12 +215,27 @@ func TestAMoveDoesNotTakeAnotherToTheSameNodeForItsOwn(t *testing.T) {
 		s, _ := c.admin.Status(t.Context(), c.addr(1))
 		return s.Coordinators.Moving()
 	})
+	return c
+}
+
+func TestAMoveDoesNotTakeAnotherToTheSameNodeForItsOwn(t *testing.T) {
+	t.Parallel()
+	c := moveToAStalledNode(t, 4)
 	for _, from := range []string{"n2", "nobody"} {
 		localtest.WantMistake(t, "move-coordinator --addr "+c.addr(1)+" "+from+" "+c.addr(3), "n3 is still taking the place of n0")
 	}
 	for _, from := range []string{"n0", c.addr(0)} { // the same move, asked for again, waits
 		localtest.WantMistake(t, "move-coordinator --timeout 300ms --addr "+c.addr(1)+" "+from+" "+c.addr(3), "deadline exceeded")
 	}
+	localtest.WantMistake(t, "move-coordinator --timeout 300ms --addr "+c.addr(1)+" n0 "+c.addr(3), "Unless the coordinators are fixed")
+	localtest.WantMistake(t, "move-coordinator --addr "+c.addr(1)+" n2 "+c.addr(3), "reach all its ports")
+}
+
+func TestAFixedSeatWhoseMoveCannotFinishCanGoToAnotherNode(t *testing.T) {
+	suite.KnownIssue(t)
+	c := moveToAStalledNode(t, 5)
+	_, err := c.admin.MoveCoordinator(t.Context(), c.addr(1), api.MoveCoordinator{From: "n0", To: c.addr(4)})
+	c.must(err)
 }
 
 // moveFromASilentCoordinator begins to move n0, whose machine has lost its power, to n3. It returns once n3 votes.

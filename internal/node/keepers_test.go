@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"rowlock/internal/cluster/record"
@@ -114,6 +115,7 @@ func TestACopyFromAClusterOfTwoWaitsForTheSecondNode(t *testing.T) {
 }
 
 func TestAFullStartDoesNotWaitAtAKeepersFormerAddress(t *testing.T) {
+	suite.KnownIssue(t)
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 3})
 	c.awaitKeepers(0, "n0 n1 n2 n3 n4")
@@ -218,6 +220,24 @@ func TestANodeMakesOnlyAFewChangesOfSettingsAtOnce(t *testing.T) {
 	if refused < changes/2 {
 		t.Errorf("only %d of %d changes were refused", refused, changes)
 	}
+}
+
+func TestSilentKeepersGetNoChangeOfASettingRefused(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 1})
+	c.awaitKeepers(0, "n0 n1 n2 n3 n4")
+	c.must(c.Signal(3, syscall.SIGSTOP))
+	c.must(c.Signal(4, syscall.SIGSTOP))
+	defer c.kill(3, 4)
+	var script sync.WaitGroup
+	for table := range 200 {
+		script.Go(func() {
+			if _, err := c.admin.SetTable(t.Context(), c.addr(0), api.TableChange{Table: itoa(table), Budget: new(70)}); err != nil {
+				t.Errorf("table %d: %v", table, err)
+			}
+		})
+	}
+	script.Wait()
 }
 
 func TestAClusterThatShrinksNodeByNodeStillStartsAfterAFullStop(t *testing.T) {

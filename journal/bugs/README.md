@@ -11,6 +11,10 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A flipped bit outside a record's checksum splits etcd](a-flipped-bit-outside-a-records-checksum-splits-etcd.md) |
+|  | [A fixed seat's move cannot be taken back](a-fixed-seats-move-cannot-be-taken-back.md) |
+|  | [Silent keepers slow changes of settings](silent-keepers-slow-changes-of-settings.md) |
+|  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
 |  | [A write is stale after an increment of its own transaction](a-write-is-stale-after-its-own-increment.md) |
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
@@ -110,7 +114,7 @@ These are fixed.
 |  | [A coordinator that was away while the CA changed never voted again](a-change-of-the-ca-locked-a-coordinator-out.md) |
 |  | [A failed `move-coordinator` had later ones refused](a-failed-move-of-a-seat-blocked-later-ones.md) |
 |  | [`rowlock give-up` returned before a start could do without the keeper](give-up-returned-too-early.md) |
-|  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
+|  | [The advice to recover hid that one old folder could lose settings](the-advice-to-recover-hid-a-loss.md) |
 |  | [A starved owner fails over again and again](a-starved-owner-fails-over-again-and-again.md) |
 |  | [A victim could cost mirrored locks their standby](a-victim-can-cost-mirrored-locks-their-standby.md) |
 |  | [A silent standby beside prepared locks kept a cycle standing](a-silent-standby-beside-prepared-locks-keeps-a-cycle.md) |

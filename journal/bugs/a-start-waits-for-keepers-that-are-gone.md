@@ -1,6 +1,6 @@
 # A full start waits for keepers that it should have forgotten
 
-Ids: none (found later). State: fixed for a new address. After `recover --stopped` the wait must stay.
+Ids: none (found later). State: open for a new address. After `recover --stopped` the wait must stay.
 
 **Found by** a model-run check from outside.
 
@@ -8,15 +8,20 @@ Ids: none (found later). State: fixed for a new address. After `recover --stoppe
 
 **Cause.** Absent keepers are listed by address alone, and an unforced recovery leaves that list as it is. Both came with [the fix for keepers that had left](copies-do-not-wait-for-a-keeper-that-had-left.md).
 
-**Fix.** No two members have one name. So a keeper whose name is in use at another address leaves the list at once, and is forgotten once the record has the new address. Any later copy of a folder then waits for that node where it is now.
-The list follows changes of names, or a renamed keeper could be taken for one that has moved. Where two keepers still have one name, `rowlock status` gives the address in its advice.
+**What is mended.** The list follows changes of names. Where two keepers have one name, `rowlock status` gives the address in its advice, and `rowlock give-up` with that address ends the wait.
 
-One of only three keepers must still be given up, since a name does not show that the folder is the same. So must a node that is named by its address.
+**A fix that was taken back.** A keeper whose name was in use at another address left the list at once, and was forgotten. But a name does not show that the folder is the same.
+A later model-run check from outside started n4 as `n5` by mistake while n5 was down, and copied four folders then. On those copies the four later started without n5, lost a setting and lowered fences, in two runs of two.
+That is worse than a wait. An id in each folder would tell a move from a reused name. It changes the folder and the record, and has not been tried.
 
 **Why a recovery may not forget.** In a recovery that is not forced, `--stopped` promises only that a node is not running just then. Its folder stays good, and it may return.
 Suppose that it is forgotten, and the other folders are copied. It returns, becomes a keeper again, and saves a setting. After a power loss the others start on their copies, and lose that setting, which is [the bug](copies-do-not-wait-for-a-keeper-that-had-left.md) that the absent keepers have mended.
 They cannot tell this from a history in which it never returned. So a start without an operator gives way. The recovery now says that `rowlock give-up` ends the wait.
 
-**Cost.** A change of a keeper's name is now a change of the list.
+**A second model's reading.** The argument holds. The copies and the messages are the same in both histories, nobody was given up, and one good folder must then be enough. Saved settings and rising fences rank above a start without an operator.
+It reaches only a recovery that is not forced, and only while `--stopped` lets the node return. It does not excuse the wait at a former address.
 
-**Test.** `TestAFullStartDoesNotWaitAtAKeepersFormerAddress` in `internal/node`. `TestAKeeperAtANewAddressIsAwaitedOnlyThere` and `TestAKeeperIsListedUnderItsPresentName` in `internal/cluster/membership`.
+**Cost.** A change of a keeper's name is a change of the list.
+
+**Test.** `TestAFullStartDoesNotWaitAtAKeepersFormerAddress` in `internal/node` is marked as expected to fail.
+In `internal/cluster/membership`, `TestAKeeperIsAwaitedThoughAnotherNodeHasItsName` fails with the fix that was taken back, and `TestAKeeperIsListedUnderItsPresentName` covers the names.

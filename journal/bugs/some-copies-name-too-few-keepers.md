@@ -20,4 +20,9 @@ The three have the same folders, and get the same messages. So either they start
 To make every upgrade wait for an operator would not help. The nodes could name nobody to wait for, so the operator would only be stating that the folders are not old copies, which [the guarantees](../../docs/guarantees.md#there-is-one-cluster) assume already.
 The same holds for a copy that such a release wrote in a cluster of two. Both are the case that [every folder which the copies name is old](copies-do-not-wait-for-a-keeper-that-had-left.md).
 
+**A second model's reading.** The two histories are indeed alike to the three nodes, so no rule can start in the first and wait in the second. But that shows only that one of two promises must give way, and the higher one was chosen:
+saved settings and rising fences rank above a start without an operator. If the first start from an earlier release's folders waited for a command, the second history would lose nothing by itself, and the wait would give the other four time to call.
+The objection that an operator would only repeat an assumption holds for every `recover --stopped` too. So it is shown that no *automatic* start is safe, and not that no fix is possible.
+The limit stands only as a case of every named folder being old, which reads "the keepers" as those that the copies name. The wait would cost one command at each upgrade, and has not been tried.
+
 **Test.** `TestACopyFromAClusterOfTwoWaitsForTheSecondNode` in `internal/node`, and `TestTheOnlyKeeperOfTwoNodesWaitsForTheOthersFolder` in `internal/cluster/membership`.

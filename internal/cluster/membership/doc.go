@@ -27,7 +27,6 @@
 //  4. A Steward adds keepers while there is room, and drops one that is stopping, or has been silent for a minute, unless that is a coordinator.
 //     Until a change is saved, the record has both lists. Of a list of three, all must have saved it, or be given up by an operator.
 //     One that is dropped stays in the record as absent, until it is back or has been given up. So does the second node of two, which is no keeper.
-//     One whose name turns up at another address is dropped at once, and forgotten once that address is in the record.
 //  5. A cluster's only coordinator is never moved. It may be the only keeper, and no disk of its own could tell it that it had been.
 //  6. A move replaces, adds or removes one seat. No member is added or removed for it, nor is it finished, until it is saved, and a majority
 //     of the old list have it. It is not finished while the old coordinator has a member, or the group has a single voter. If that coordinator

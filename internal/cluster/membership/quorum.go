@@ -67,6 +67,12 @@ func hasFolders(c record.Checkpoint, states []State) bool {
 	})
 }
 
+// reliesOnEveryFolder reports whether, though hasFolders holds, no other folder of the list would make up for one that is old.
+func reliesOnEveryFolder(c record.Checkpoint, list []record.Node, states []State) bool {
+	filled := count(list, states, func(s State) bool { return s.Disk.isFilledFor(c) })
+	return filled < foldersNeeded(c, list, states) || len(list) == 1 && vouchers(c, list, states) == 0
+}
+
 // awaited returns the silent keepers, the absent included, of which any one may have the only folder that is not old.
 // A list has none if half of it vouch: one of those is in every majority, and so in any that has changed the list.
 func awaited(c record.Checkpoint, states []State) (nodes []record.Node) {
@@ -117,6 +123,8 @@ func adviseRecovery(c record.Checkpoint, states []State) string {
 	if !hasFolders(c, states) {
 		advice = "recover the cluster. Unless more keepers answer with their folders, that is FORCED: the cluster gets a new id, and no node that is out of reach, " +
 			"even one that these folders do not know of, may still run or ever start from its folder again."
+	} else if slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool { return reliesOnEveryFolder(c, list, states) }) {
+		advice += " If even one folder in reach is an old copy, that can lose settings and lower fences."
 	}
 	condition := "To do so"
 	if len(away) > 0 {

@@ -61,7 +61,7 @@ func (st *Steward) Next(c record.Checkpoint, members []record.Member, states []S
 	chosen, second := neverTwo(st.choose(c, members, fit, now))
 	next := k.Begin(spreadOut(c, byAddr(members), chosen))
 	same := len(next.Nodes) == len(k.Nodes) && listsAll(k.Nodes, next.Nodes)
-	switch gone := append(replaced(k, members, fit), readdressed(k, fit)...); {
+	switch gone := replaced(k, members, fit); {
 	case same && !listsAll(k.Absent, second):
 		return k.Await(second[0])
 	case same && len(gone) > 0:
@@ -77,22 +77,6 @@ func listsAll(list, nodes []record.Node) bool {
 	return !slices.ContainsFunc(nodes, func(n record.Node) bool {
 		return !slices.ContainsFunc(list, func(listed record.Node) bool { return listed.Addr == n.Addr && listed.Name == n.Name })
 	})
-}
-
-// hasMoved reports whether the node of that name is now fit at another address. No two members have one name.
-func hasMoved(n record.Node, fit []record.Node) bool {
-	return !record.Among(fit, n.Addr) && slices.ContainsFunc(fit, func(other record.Node) bool { return other.Name == n.Name })
-}
-
-// readdressed returns the former addresses of the absent keepers that a start waits for at their present ones.
-func readdressed(k record.Keepers, fit []record.Node) (addrs []string) {
-	awaited := without(fit, without(fit, k.WithAbsent()))
-	for _, n := range k.Absent {
-		if hasMoved(n, awaited) {
-			addrs = append(addrs, n.Addr)
-		}
-	}
-	return addrs
 }
 
 // replaced returns the addresses of the absent keepers that are back, and have no place on the list. They are then nodes like any other.
@@ -156,7 +140,7 @@ func (st *Steward) choose(c record.Checkpoint, members []record.Member, fit []re
 		case !k.Has(n.Addr) || pressed:
 			return !record.Among(fit, n.Addr) || !is(n, mayKeep)
 		}
-		isGone := slices.Contains(k.GivenUp, n.Addr) || now-st.lastFit[n.Addr] > replaceAfter || hasMoved(n, fit)
+		isGone := slices.Contains(k.GivenUp, n.Addr) || now-st.lastFit[n.Addr] > replaceAfter
 		return isGone || is(n, func(m record.Member) bool { return m.Scratch })
 	})
 	for _, n := range fit {

@@ -92,6 +92,8 @@ func TestTheOnlyKeeperOfTwoNodesWaitsForTheOthersFolder(t *testing.T) {
 			}
 			if d := decide(states, time.Hour); !strings.Contains(d.Why, want) || (d.Action == Propose) != (want == "") {
 				t.Errorf("%s, %s: got %v, since %q", how, disks, d.Action, d.Why)
+			} else if want != "" && !strings.Contains(d.Why, "old copy") {
+				t.Errorf("%s, %s: the advice hides what a recovery can lose: %q", how, disks, d.Why)
 			}
 			if p, err := PlanRecovery(Recovery{Coordinators: c.Coordinators.Nodes, Stopped: []string{"b"}}, states[0].Disk.Checkpoint, states, "test"); err != nil || p.Founding != nil {
 				t.Errorf("%s, %s: a recovery is forced, or fails with %v", how, disks, err)
@@ -100,14 +102,15 @@ func TestTheOnlyKeeperOfTwoNodesWaitsForTheOthersFolder(t *testing.T) {
 	}
 }
 
-// The keeper e has stopped, and the node at f has taken its name.
-func TestAKeeperAtANewAddressIsAwaitedOnlyThere(t *testing.T) {
-	for nodes, want := range map[string]string{"kkkk-/n": "a b c d f", "kkkk-/s": "a b c d e", "kkkk-/f": "a b c d e"} {
+// The keeper e has stopped, and the last node has taken its name. That says nothing of e's folder, which may return.
+func TestAKeeperIsAwaitedThoughAnotherNodeHasItsName(t *testing.T) {
+	for nodes, want := range map[string]string{"kkkk-/": "a b c d e", "kkkk-/n": "a b c d f e", "kkkk-/s": "a b c d e", "kkkk-/f": "a b c d e"} {
 		var st Steward
 		c, members, states := stewardsView(nodes)
-		members[4].Name, states[4].Node.Name = "e", "e"
-		for range 5 {
-			c.Keepers = st.Next(c, members, states, 0)
+		last := len(members) - 1
+		members[last].Name, states[last].Node.Name = "e", "e"
+		for round := range time.Duration(10) {
+			c.Keepers = st.Next(c, members, states, round*replaceAfter)
 			for i := range states {
 				states[i].Disk.Keepers = c.Keepers
 			}
@@ -118,7 +121,7 @@ func TestAKeeperAtANewAddressIsAwaitedOnlyThere(t *testing.T) {
 	}
 }
 
-// Under its old name it would be forgotten, as soon as it was away and another node had that.
+// An operator gives it up by that name.
 func TestAKeeperIsListedUnderItsPresentName(t *testing.T) {
 	c, members, states := stewardsView("kkkk/")
 	members[3].Name, states[3].Node.Name = "z", "z"

@@ -134,7 +134,8 @@ func (c Coordinators) checkAtRest() error {
 	case m.From == Node{} || m.To == Node{}:
 		return fmt.Errorf("%v: wait for that", m)
 	default:
-		return fmt.Errorf("%s is still taking the place of %s: start a node at %s, if need be with an empty folder", m.To.Name, m.From.Name, m.To.Addr)
+		return fmt.Errorf("%s is still taking the place of %s: start a node at %s, if need be with an empty folder, "+
+			"and let the other coordinators reach all its ports", m.To.Name, m.From.Name, m.To.Addr)
 	}
 }
 
