@@ -64,7 +64,7 @@ func (s *shard) forgetEnds(st *stream) {
 func (s *shard) listEnds(st *stream) {
 	for range min(defaultSlice, len(st.unwanted)) {
 		st.next = (st.next + 1) % len(st.unwanted)
-		if e := &st.unwanted[st.next]; len(st.wanted) < mostListed/2 && st.isAwaited(e.of) {
+		if e := &st.unwanted[st.next]; len(st.wanted) < mostListed/2 && st.isAwaited(e) {
 			st.wanted = append(st.wanted, *e)
 			e.of = nil
 		}
@@ -79,8 +79,10 @@ func (s *shard) listEnds(st *stream) {
 	}
 }
 
-func (st *stream) isAwaited(m *member) bool {
-	if m == nil || st.members[m.branch] != m || m.branch.locks == nil {
+// isAwaited is false for a branch that has been resumed since. That drops its debts, and to be mirrored again is a change.
+func (st *stream) isAwaited(e *end) bool {
+	m := e.of
+	if m == nil || st.members[m.branch] != m || m.branch.locks == nil || m.branch.changes != e.changes || len(m.branch.debts) == 0 {
 		return false
 	}
 	_, blocks := m.branch.locks.Blocking()

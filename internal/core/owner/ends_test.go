@@ -61,6 +61,22 @@ func TestAnEndThatIsStillListedSparesALaterBranchOfItsTransaction(t *testing.T) 
 	b.wantLost(1, []uint64{1, 2, 3})
 }
 
+func TestABranchThatWasResumedIsNotListedAsEnded(t *testing.T) {
+	for _, next := range []*wire.Request{{Op: wire.Op_PING}, {Op: wire.Op_MIRROR, Txn: 2}, durable(lockOf(2, 2, 20))} {
+		s, p, b := newPreparedPair(t)
+		b.deaf = true
+		s.pass(2 * wire.DefaultLease)
+		p = p.reconnect()
+		p.ok(resumeOf(1, 2, 3))
+		p.send(next)
+		other := s.nodes[0].connect(2)
+		other.waits(lockOf(1, 1, 2))
+		s.pass(2*standbyPatience, p, other)
+		s.failover()
+		b.wantLost(1, []uint64{1, 2, 3})
+	}
+}
+
 // overflowTheList reports whether the key of a victim that it has no room for is free at the end of its grace.
 func overflowTheList(t *testing.T, anotherIsPrepared bool) (_ *site, freed bool) {
 	s, a, b := newPair(t)
