@@ -13,7 +13,7 @@ import (
 //
 //  1. The owner lists in Record.Ended the victims, and the other ending branches that somebody waits for. It frees their keys once it sees that record.
 //  2. Whoever keeps the standby in a record, or promotes it, keeps the list. A copy that is promoted drops the branches in it.
-//  3. Each is listed with the entry that ends it, and means nothing to a copy that has come so far. So a late write harms no later branch.
+//  3. Each is listed with an entry by which it has ended, and means nothing to a copy that has come so far. So a late write harms no later branch.
 //  4. The list is bounded. For a victim that it has no room for, the standby is dropped, unless the shard has prepared locks.
 type ends struct {
 	unwanted []end // in the order of their entries
@@ -39,9 +39,13 @@ const (
 
 func (e end) String() string { return fmt.Sprintf(endFormat, e.id.Client, e.id.Seq, e.entry) }
 
-// noteEnd is for the entry that has just been queued.
+func (st *stream) endOf(m *member) end {
+	return end{id: m.branch.id, of: m, changes: m.branch.changes, entry: st.queued, since: st.looks}
+}
+
+// noteEnd is for the head that has just been queued, or put off.
 func (st *stream) noteEnd(m *member) {
-	e := end{id: m.branch.id, of: m, changes: m.branch.changes, entry: st.queued, since: st.looks}
+	e := st.endOf(m)
 	if m.branch.verdict == nil {
 		st.unwanted = append(st.unwanted, e)
 	} else if n := len(st.wanted); n == 0 || st.wanted[n-1].of != m || st.wanted[n-1].changes != e.changes {
@@ -62,13 +66,7 @@ func (s *shard) forgetEnds(st *stream) {
 
 // listEnds is for each look at a silent standby. The list grows seldom, since each write can fail the controller's nomination of another.
 func (s *shard) listEnds(st *stream) {
-	for range min(defaultSlice, len(st.unwanted)) {
-		st.next = (st.next + 1) % len(st.unwanted)
-		if e := &st.unwanted[st.next]; len(st.wanted) < mostListed/2 && st.isAwaited(e) {
-			st.wanted = append(st.wanted, *e)
-			e.of = nil
-		}
-	}
+	s.findAwaited(st)
 	list := st.wanted[:min(len(st.wanted), mostListed)]
 	if len(list) > 0 && !list[len(list)-1].isListed && st.timeSince(st.listedAt) >= standbyPatience {
 		for i := range list {
@@ -79,14 +77,53 @@ func (s *shard) listEnds(st *stream) {
 	}
 }
 
-// isAwaited is false for a branch that has been resumed since. That drops its debts, and to be mirrored again is a change.
-func (st *stream) isAwaited(e *end) bool {
-	m := e.of
-	if m == nil || st.members[m.branch] != m || m.branch.locks == nil || m.branch.changes != e.changes || len(m.branch.debts) == 0 {
+// findAwaited looks at the latest ends, and at a slice of the others.
+// A large branch knows only the calls that are parked on it, so each waiter that is found names its other blockers.
+func (s *shard) findAwaited(st *stream) {
+	waitsLeft := mostListed / 2
+	look := func(b *branch) {
+		if !st.mayWant(b) {
+			return
+		}
+		block, isAwaited := b.locks.Blocking()
+		if !isAwaited {
+			return
+		}
+		s.want(st, b)
+		for w := range block.Waiter.Waits {
+			if waitsLeft--; waitsLeft < 0 {
+				return
+			}
+			for _, other := range w.Blocks(nil, mostListed/2) {
+				if other.Blocker != nil && st.mayWant(branchOf(other.Blocker)) {
+					s.want(st, branchOf(other.Blocker))
+				}
+			}
+		}
+	}
+	older := max(0, len(st.unwanted)-defaultSlice)
+	for range min(defaultSlice, older) {
+		st.next = (st.next + 1) % older
+		look(st.unwanted[st.next].of.branch)
+	}
+	for _, e := range st.unwanted[older:] {
+		look(e.of.branch)
+	}
+}
+
+// mayWant reports whether the end of b waits for st, and there is room to list it. A branch that is resumed loses its debts.
+func (st *stream) mayWant(b *branch) bool {
+	m := st.members[b]
+	if m == nil || b.locks == nil || b.mirrored || len(b.debts) == 0 || m.acked >= b.changes || len(st.wanted) >= mostListed/2 {
 		return false
 	}
-	_, blocks := m.branch.locks.Blocking()
-	return blocks
+	return !slices.ContainsFunc(st.wanted, func(e end) bool { return e.of == m && e.changes == b.changes })
+}
+
+// want queues the head of b if that was put off, or a copy could pass the listed entry and still keep b.
+func (s *shard) want(st *stream, b *branch) {
+	s.freshen(st, st.members[b])
+	st.wanted = append(st.wanted, st.endOf(st.members[b]))
 }
 
 // ended returns what Record.Ended should be.

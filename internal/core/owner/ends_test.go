@@ -3,6 +3,7 @@ package owner
 import (
 	"testing"
 
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
@@ -75,6 +76,80 @@ func TestABranchThatWasResumedIsNotListedAsEnded(t *testing.T) {
 		s.failover()
 		b.wantLost(1, []uint64{1, 2, 3})
 	}
+}
+
+func TestABranchThatIsResumedBeforeItsEndIsWrittenOutlivesItsOwner(t *testing.T) {
+	suite.KnownIssue(t)
+	s, p, b := newPreparedPair(t)
+	other := s.nodes[0].connect(2)
+	other.waits(lockOf(1, 1, 2))
+	b.deaf, s.noEtcd = true, true
+	s.pass(2*wire.DefaultLease, other)
+	p = p.reconnect()
+	lost := p.ok(resumeOf(1, 2, 3)).Lost
+	p.send(&wire.Request{Op: wire.Op_MIRROR, Txn: 2})
+	s.restoreEtcd()
+	s.pass(2*standbyPatience, p, other)
+	s.failover()
+	b.wantLost(1, []uint64{1, 2, 3}, lost...)
+}
+
+// releaseMany has the owner stop hearing its standby, and then releases so many mirrored transactions that nobody waits for. The first is 4, and each has its number for a key.
+func (s *site) releaseMany(p *peer, count uint64, isOwnerFull bool) {
+	for i := range count {
+		s.ok(p, durable(lockOf(4+i, 1, int64(4+i))))
+	}
+	if s.nodes[0].deaf = true; isOwnerFull {
+		s.nodes[0].fillMemory(100)
+	}
+	for i := range count {
+		p.send(releaseOf(4 + i))
+	}
+}
+
+func TestAReleaseThatOthersWaitForPassesASilentStandbyThoughLockMemoryIsFull(t *testing.T) {
+	for _, earlier := range []uint64{1, 12 * defaultSlice} { // their answers fit in unchargedDebts
+		s, a, b := newPair(t)
+		p, other := a.connect(1), a.connect(2)
+		s.ok(p, durable(lockOf(1, 1, 1)))
+		s.ok(p, durable(lockOf(2, 1, 2)))
+		call := other.waits(lockOf(1, 1, 2))
+		s.releaseMany(p, earlier, true)
+		s.settle()
+		b.deaf = true
+		p.send(releaseOf(2))
+		if s.pass(standbyPatience, p, other); other.answer(call) == nil {
+			t.Fatal("the call still waits")
+		}
+		s.failover()
+		b.wantLost(1, []uint64{1, 2}, 2)
+	}
+}
+
+func TestALateWaiterPassesASilentStandbyInTimeAmidThousandsOfReleases(t *testing.T) {
+	suite.KnownIssue(t)
+	s, a, _ := newPair(t)
+	p, other := a.connect(1), a.connect(2)
+	s.releaseMany(p, 20*defaultSlice, false)
+	call := other.waits(lockOf(1, 1, 18*defaultSlice))
+	s.pass(2*standbyPatience, p, other)
+	other.wantGranted(call, true)
+}
+
+func TestAllTheLargeReleasesThatOneCallWaitsForPassASilentStandbyTogether(t *testing.T) {
+	const readers, keys = 5, 5000
+	s, a, b := newPair(t)
+	p, other := withBudget(a.rig, 1<<20).connect(1), a.connect(2)
+	for txn := range uint64(readers) {
+		s.ok(p, durable(with(lockOf(txn+1, 1, span(1, keys)...), func(r *wire.Request) { r.Mode = uint32(keyspace.Shared) })))
+	}
+	call := other.waits(lockOf(1, 1, keys))
+	b.deaf = true
+	for txn := range uint64(readers) {
+		p.send(releaseOf(txn + 1))
+	}
+	s.pass(standbyPatience, p, other)
+	other.wantGranted(call, true)
 }
 
 // overflowTheList reports whether the key of a victim that it has no room for is free at the end of its grace.

@@ -244,7 +244,9 @@ func (st *stream) putOff(b *branch) bool {
 		return false
 	}
 	if m != nil {
-		m.stale = true
+		if m.stale = true; !b.mirrored {
+			st.noteEnd(m)
+		}
 	}
 	st.left = max(st.left, b.place+1)
 	return true
