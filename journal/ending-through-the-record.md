@@ -4,7 +4,7 @@
 - **Options.** Void all unprepared branches of the copy, fail the owner over, or name the ended branches in etcd.
 - **Choice.** The last. A promotion is a write to the same record, so it cannot miss the list. `internal/core/owner/ends.go` has the rules.
 - **Deciding number.** On real processes, a kill and a cycle behind a cut no longer cost a bystander its locks. Under a stricter oracle, 14,000 seeds had no new failure.
-- **Status.** It stands. [The list is bounded](bugs/many-victims-overflow-the-record.md).
+- **Status.** It stands. [The list is bounded](bugs/many-victims-overflow-the-record.md), [can be slow to find a waiter](bugs/a-late-waiter-is-slow-amid-thousands-of-releases.md), and [can race with a resume](bugs/a-resume-does-not-take-back-a-listed-end.md).
 
 *The code of what lost.* The drop for any victim is in f9e8262d. The other options were only reasoned about.
 
@@ -17,7 +17,7 @@
 | Fail over an owner that reaches no candidate | The fault may be the standby's, and every short transaction would be aborted. |
 | The record lists the ended branches | Chosen. With the drop at the promotion taken out, 5 of 8,000 seeds bring an ended transaction back, so the simulator does reach it. |
 
-Each branch is listed with the number of the entry that ends it. A write can land after the standby has answered after all, and the transaction has begun another branch there. The number keeps that one safe.
+Each branch is listed with the number of an entry by which it has ended. A write can land after the standby has answered after all, and the transaction has begun another branch there. The number keeps that one safe.
 
 ## What still waits
 

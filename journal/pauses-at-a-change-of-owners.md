@@ -4,7 +4,7 @@
 - **Options.** Restore each, or show that it cannot stand beside the 2 s of rule 12, which rank higher.
 - **Choice.** Rule 17.2 holds again at a move whose next owner hears the client. Three exceptions are argued below.
 - **Deciding number.** After a move of 1.5 s, such a client had 0.4 s, and now has 1 s. 7,000 seeds had no new failure.
-- **Status.** Two exceptions have no argument, and [stay open](bugs/some-rules-were-weakened-without-a-proof.md).
+- **Status.** A second model accepted the arguments for rules 17.9 and 27.2, and not that for rule 17.2. All that goes beyond those two [stays open](bugs/some-rules-were-weakened-without-a-proof.md).
 
 *The code of what lost.* At 4e78b824 only a promoted standby went by the renewals that it had heard.
 
@@ -28,3 +28,20 @@ To free its locks would break rule 27.1, and to fail another member would break 
 | A planned move ends the wait of a paused prepared member. | [The move could carry that wait](bugs/some-cycles-escape-the-rule-for-silent-clients.md). |
 
 To give every client 1 s after a move was weighed. One that died just before a freeze of 0.8 s would then keep its cycle standing for over 2 s.
+
+## A second model's verdicts
+
+A model that had not written these arguments read them against the code and the contract.
+
+| rule | verdict | where the contract goes further |
+| --- | --- | --- |
+| 17.9 | Accepted, for a client that nobody has heard during the freeze. | It also reaches a client that the former owner has heard, and rule 17.2 has that as an exception. The argument costs rule 17.2 nothing, since it needs 1.5 s of silence. A failover is not in this argument, though rule 26.4 [gives way for it](silent-clients.md). |
+| 17.2 | Not accepted yet. The ranks are right, but it does not show that the two rules cannot both stand. | The rule acts from 0.7 s, where 1 s is argued. It has no upper end: a pause 5 s into the wait still costs locks, though the 2 s are then long past. |
+| 27.2 | Accepted, for a failover and for a call that never left. | It names a planned move too, which has no argument. |
+
+The argument for rule 17.2 has two gaps.
+
+- It assumes that the call must go on waiting. Its client could fail it with `ErrUnavailable` before 1 s if a holder waits for it, as rule 12.7 does at 1.25 s. A later pause would hide no cycle, and an earlier one would have its whole second within the 2 s. That would cost rule 26.4's waiting, and no lock. It may be too tight or too costly, but it has not been weighed.
+- It needs a shard that is away for 1.1 s under a long lease, and does not say which lease. At the defaults, an owner's longer lease is what gives way.
+
+The reader also advised taking the two cases at a move out of rules 17.2 and 27.2, and leaving them only among the known issues. The contract still has them, since it says what the code does.

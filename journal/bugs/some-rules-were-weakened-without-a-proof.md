@@ -20,5 +20,6 @@ Ids: none (found later). State: open.
 | 12.5 | `TestACycleEndsInTimeThoughAllItsClientsAreCutOffFromEveryNode` in `lab/sim/world` |
 | 22.2 | `TestNobodyYieldsToAShardThatIsBack`, likewise |
 
-Rules 17.2, 17.9 and 27.2 were weakened again after e3ee674e. [Most of that is now restored or argued](../pauses-at-a-change-of-owners.md), but not two cases at a planned move.
+Rules 17.2, 17.9 and 27.2 were weakened again after e3ee674e. [Part of that is now restored or argued](../pauses-at-a-change-of-owners.md), but not two cases at a planned move. A second model did not accept the argument for rule 17.2's exception in a wait for an absent shard, so all of that is open too.
+Its marked test is `TestAClientMayPauseLongAfterItsCallBeganToWaitForAnAbsentShard` in `internal/core/owner`, and that of rule 27.2 is `TestAMoveHidesNoCycleThroughAPausedPreparedMember`.
 `TestAClientThatOnlyTheFormerOwnerHasHeardMayPauseAtTheEndOfASlowMove` in `internal/core/owner` is marked as expected to fail. `TestAClientThatTheNextOwnerHasHeardMayPauseAtTheEndOfASlowMove` has the case that is restored.

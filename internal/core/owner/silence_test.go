@@ -155,6 +155,18 @@ func TestAClientThatOnlyTheFormerOwnerHasHeardMayPauseAtTheEndOfASlowMove(t *tes
 	wantABreakAfterASlowMove(t, 0)
 }
 
+func TestAClientMayPauseLongAfterItsCallBeganToWaitForAnAbsentShard(t *testing.T) {
+	suite.KnownIssue(t)
+	for _, waited := range []time.Duration{0, 5 * time.Second} {
+		s, a, _, p := newLongHolder(t)
+		p.send(&wire.Request{Op: wire.Op_PROGRESS, Txn: 1, Call: 2, Progress: wire.Progress_RUNNING, AgeNs: int64(waited)})
+		rival, call := a.awaitFirstKey()
+		if s.pass(wire.RenewEvery+wire.LongestBreak, rival); rival.answer(call) != nil {
+			t.Errorf("a pause %v into the wait has cost the client its lock", waited)
+		}
+	}
+}
+
 func TestAPromotedStandbyAllowsHalfASilence(t *testing.T) {
 	s, _, b, p := newLongHolder(t)
 	s.failover()
