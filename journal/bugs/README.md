@@ -26,6 +26,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A LockAll can lose the room that it kept, and leave its range](a-lockall-can-lose-the-room-that-it-kept.md) |
 |  | [A standby can pass its lock memory for prepared locks](a-standby-can-pass-its-lock-memory.md) |
 |  | [Many victims behind a silent standby overflow the record](many-victims-overflow-the-record.md) |
+|  | [A resume does not take back an end that is about to be listed](a-resume-does-not-take-back-a-listed-end.md) |
+|  | [A late waiter is slow amid thousands of releases behind a silent standby](a-late-waiter-is-slow-amid-thousands-of-releases.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
 |  | [Some rules were weakened without a proof](some-rules-were-weakened-without-a-proof.md) |
 |  | [A few callers can shut others out](callers-can-shut-others-out.md) |
@@ -99,6 +101,9 @@ These are fixed.
 | ids | what went wrong |
 | --- | --- |
 |  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
+|  | [A live transaction is listed as ended](a-live-transaction-is-listed-as-ended.md) |
+|  | [A full owner lists no release behind a silent standby](a-full-owner-lists-no-release.md) |
+|  | [Large releases pass a silent standby one by one](large-releases-pass-a-silent-standby-one-by-one.md) |
 |  | [A handful of transactions were kept outside a table whose jam had ended](a-handful-was-kept-outside-after-a-jam.md) |
 |  | [Keys that were folded beside an open call did not weigh](keys-that-were-folded-beside-an-open-call-did-not-weigh.md) |
 |  | [A sharded grant showed a fence that it had given back](a-sharded-grant-showed-a-fence-that-it-had-given-back.md) |
