@@ -50,7 +50,19 @@ A second model read the changes that have a verdict here.
 | The oracle's `reachesOwner`, `mayHideCycle`, and its allowance for a barred call that coarsens | **Too wide.** The rule for silent clients also has no planted bug. |
 | [The eased tests](eased-tests-and-checkers.md) | Not read. |
 
-[A stricter oracle](figures/stricter-oracle.patch), on 2c2662ff, is not yet in use. It counts passes, and seeds 72 and 653 then fail with one pass too many, which has not been traced.
-
 `TestLargeCrowdWaitsBehindARange` for a while connected before its crowd came, which hid [a long step](bugs/a-client-resumes-all-of-a-shards-transactions-in-one-step.md). That step is fixed, and the test is as it was.
-`TestACallerKeepsItsLeaseBehindABurstThatTheNodeHasNoRoomFor` sends a smaller burst of requests that sleep, since [its first timed the machine](bugs/a-burst-beyond-the-nodes-room-hides-a-keepalive.md). Nobody else has read that.
+`TestACallerKeepsItsLeaseBehindABurstThatTheNodeHasNoRoomFor` sends a smaller burst of requests that sleep, since [its first timed the machine](bugs/a-burst-beyond-the-nodes-room-hides-a-keepalive.md).
+
+## After f9e8262d
+
+A second model read the changes that have a verdict here, and ran four of them.
+
+| change | verdict |
+| --- | --- |
+| The smaller burst, the recorder of faults, a `LockAll`'s room, pgfence's upgrade, the tests of a silent or full standby, and the only coordinator of two | The old ones were wrong, and these are as strict. |
+| `TestTransactionsOfOneLockAllAreNeverVictims` allows a victim during a stall of 100 ms. | The old one contradicted rule 2.4. This is **slightly looser** than that rule. |
+| Three tests of a late node use one with `--scratch`. | The same assertions, on a **narrower** case. |
+| The drills of a rolling restart and of a silent zone [run alone](stalls-in-tests-that-allow-no-abort.md). | The same limits under **less contention.** For the first, a regression is not ruled out. |
+| The oracle allows `ErrInvalid` after a failed `Prepare`. | **Slightly looser** than rule 27.5. |
+| The rest of the oracle, up to 4082ae6e | Stricter. |
+| Two heavy tests of `clustertest` run alone, and `TestCallersThatWaitForLocksAreNoOverload` prepares its holder. A test of RESUME expects waits to stay. | Not read. |
