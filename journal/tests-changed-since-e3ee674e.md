@@ -66,3 +66,4 @@ A second model read the changes that have a verdict here, and ran four of them.
 | The oracle allows `ErrInvalid` after a failed `Prepare`. | **Slightly looser** than rule 27.5. |
 | The rest of the oracle, up to 4082ae6e | Stricter. |
 | Two heavy tests of `clustertest` run alone, and `TestCallersThatWaitForLocksAreNoOverload` prepares its holder. A test of RESUME expects waits to stay. | Not read. |
+| The test of a prepared transaction's remains signals both nodes before it waits for either. Once the first kill took 0.9 s, so the shard was promoted and rightly lost nothing. | Not read. |

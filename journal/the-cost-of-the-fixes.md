@@ -39,3 +39,15 @@ Three turns of the same commands, alternating with e3ee674e on 32 cores. The hos
 | `night`: the bystanders' p99, in ms | 4.0, 1.2, 11.7 | 1.3, 1.8, 11.8 |
 | `rough-night`: the p99 elsewhere, in ms | 3.8, 3.3, 126 | 2.7, 4.0, 14.1 |
 | `uniform`: transactions a second | 359,000, 396,000, 185,000 | 471,000, 277,000, 195,000 |
+
+## At 3db854c6
+
+Three more turns, likewise, on a quieter host: the virtual cores waited for 4 to 14 s in each run. No bystander failed, and no grant conflicted.
+The night's p99 may be a fifth higher, though the ranges overlap. A failover holds up bystanders for about 45 ms longer.
+
+| figure | e3ee674e | 3db854c6 |
+| --- | --- | --- |
+| `night`: the bystanders' p99, in ms | 1.29, 1.10, 1.12 | 1.18, 1.38, 1.40 |
+| `rough-night`: the p99 of all bystanders, in ms | 428, 389, 414 | 461, 463, 442 |
+| `rough-night`: the p99 elsewhere, in ms | 1.7, 2.2, 3.5 | 2.7, 2.8, 2.3 |
+| `uniform`: transactions a second | 496,000, 408,000, 465,000 | 461,000, 431,000, 470,000 |
