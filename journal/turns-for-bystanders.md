@@ -34,7 +34,8 @@ A caller must be told from a flood by what it has had, and each used to be raise
 
 - **That a wide call made a long step in an owner or in the gateway's client.** A profile had the links at 7% of the node's CPU. Decoding calls that were then refused took 24%, and handshakes 21%.
 - **That it would do to count a flood's requests twice while they wait for turns,** in choosing who pays for a full pool. With three quarters of the CPU taken away, a bystander still paid in one run of 25, with about a third of the pool.
-  To count every caller's reservations would let a staller push out an honest caller with many waiting calls. So they count only for one that is being refused. Wide calls then failed in none of 24 such runs, and at c4073806's rules in one of 24.
+  To count every caller's reservations would let a staller push out an honest caller with many waiting calls. So they count in full only for one that is being refused. Wide calls then failed in none of 24 such runs, and at c4073806's rules in one of 24.
+  Those runs had the new rule alone, which spared a flood that queued and had not yet been refused. Both rules apply now, and the 24 runs have not been repeated.
 - **That it was the fault of one case.** Which of three cases failed was chance.
 
 ## What is left

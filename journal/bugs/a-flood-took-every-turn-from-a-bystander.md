@@ -15,10 +15,11 @@ The bystanders' p99 in gRPC rose to 2 to 4 s, the node closed their connections,
 3. A call that finds the room for calls full stays revocable. The time for which it waited for the node was held against its connection, so the one that renewed the leases went first.
 
 **Fix.** Once a caller that has had less than its share has waited 10 ms for a turn, those that have had more get only half of the turns each, for a second. [The journal has the options](../turns-for-bystanders.md).
-A caller that has lately been refused a call answers for what its calls have reserved too, if it has over an eighth of the pool besides. A call that found no room counts like a request that waits for a turn.
+A caller that has lately been refused a call answers for what its calls have reserved too, if it has over an eighth of the pool besides. Any other answers for as much of that as it has waiting for turns. A call that found no room counts like a request that waits for a turn.
 
 **Cost.** A caller whose requests make another's wait that long has as little as a third of the turns, even if the others go unused.
 An honest caller that is being refused calls loses connections sooner if another then fills the pool.
 
 **Test.** In `internal/node/callers`, one for each cause: `TestAFloodOfLongTurnsSeldomHoldsUpACallerThatAsksForLittle`, `TestAFloodThatHasMostOfThePoolPaysThoughMuchOfThatIsReserved`
 and `TestCallsThatAFloodLeavesNoRoomAreNotHeldAgainstAConnectionThatRenewsLeases`.
+`TestAFloodThatQueuesBehindItsReservedCallsPaysThoughNoneWasRefused` was replaced for a while, and its rule dropped. A model-run review ran it again, and eight honest connections were closed. Both are back.

@@ -482,6 +482,7 @@ const refusalLasts = 2 * time.Second
 //
 // A flood could have all the room for calls, and half of the rest too. So a caller that wants more calls than fit also answers for those
 // that it has, unless it keeps its other bytes within the eighth that is for renewals.
+// Calls that wait for turns have yet to be refused, so any other caller answers for as much of its calls as it has queued.
 func (p *pool) blame(now clock.Time) func(*caller) int64 {
 	shares := int64(1)
 	for _, c := range p.callers {
@@ -495,7 +496,7 @@ func (p *pool) blame(now clock.Time) func(*caller) int64 {
 		if wantsMore && unreserved > p.size/8 {
 			return unreserved + c.sums[calls]
 		}
-		return c.sums[revocable] + max(0, c.sums[queued]-share)
+		return c.sums[revocable] + max(0, c.sums[queued]+min(c.sums[queued], c.sums[calls])-share)
 	}
 }
 

@@ -409,6 +409,23 @@ func TestACallerThatTheNodeIsTooSlowForKeepsTheConnectionThatRenewsItsLeases(t *
 	})
 }
 
+// A flood has reserved the room for calls, and its further ones wait for turns.
+func TestAFloodThatQueuesBehindItsReservedCallsPaysThoughNoneWasRefused(t *testing.T) {
+	b := newBench(1000, 1000)
+	if err := b.connect("flood", "reserved").request(400).Reserve(); err != nil {
+		t.Fatal(err)
+	}
+	for range 4 {
+		b.connect("flood", "flood").request(55).beginQueueing()
+	}
+	for range 34 {
+		b.connect("honest", "honest")
+	}
+	if len(b.closed) == 0 || slices.Contains(b.closed, "honest") {
+		t.Errorf("these were closed: %v", b.closed)
+	}
+}
+
 func TestAFloodThatHasMostOfThePoolPaysThoughMuchOfThatIsReserved(t *testing.T) {
 	for name, c := range map[string]struct {
 		refused   bool
