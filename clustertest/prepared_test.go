@@ -169,7 +169,7 @@ func TestWhatIsLeftOfAPreparedTransactionThatHasLostAShardIsCleared(t *testing.T
 	prepare(t, first, "broken", 0, kept)
 	prepare(t, first, whole, kept+5)
 	first.Close()
-	if err := errors.Join(cluster.Signal(lost[1], os.Kill), cluster.Kill(lost[0]), cluster.Kill(lost[1])); err != nil { // Kill waits, perhaps past a failover
+	if err := errors.Join(cluster.Signal(lost[1], os.Kill), cluster.Kill(lost[0])); err != nil { // Kill waits, perhaps past a failover
 		t.Fatal(err)
 	}
 	if _, err := second.Begin(rowlock.WithLockTimeout(time.Minute)).Lock(t.Context(), kept, rowlock.Exclusive, rowlock.Int(1)); err != nil {
