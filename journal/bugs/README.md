@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
 |  | [A flipped bit outside a record's checksum splits etcd](a-flipped-bit-outside-a-records-checksum-splits-etcd.md) |
 |  | [A fixed seat's move cannot be taken back](a-fixed-seats-move-cannot-be-taken-back.md) |
 |  | [Silent keepers slow changes of settings](silent-keepers-slow-changes-of-settings.md) |
@@ -56,7 +57,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
-|  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
 |  | [Two coordinators of five are dead, a third restarts, and the cluster stops](a-restart-beside-two-dead-coordinators-of-five-stops-the-cluster.md) |
 | m6 | [One coordinator of three is dead, another restarts, and the cluster stops](a-restart-beside-a-dead-coordinator-stops-the-cluster.md) |
 | d14 | [Under heavy packet loss a cycle can stand for over 2 s, and no protocol can prevent that](no-bound-on-a-cycle-under-heavy-loss.md) |

@@ -1,6 +1,6 @@
 # Some old folders name too few keepers, and start alone
 
-Ids: none (found later). State: fixed for the folders that this release writes. For copies that earlier releases wrote, it is a limit.
+Ids: none (found later). State: open in part.
 
 **Found by** a model-run check from outside.
 
@@ -26,3 +26,5 @@ The objection that an operator would only repeat an assumption holds for every `
 The limit stands only as a case of every named folder being old, which reads "the keepers" as those that the copies name. The wait would cost one command at each upgrade, and has not been tried.
 
 **Test.** `TestACopyFromAClusterOfTwoWaitsForTheSecondNode` in `internal/node`, and `TestTheOnlyKeeperOfTwoNodesWaitsForTheOthersFolder` in `internal/cluster/membership`.
+
+**Still open.** Copies that an earlier release wrote, since that reading leaves a fix to try. They have no marked test.
