@@ -58,7 +58,7 @@ The script also gained checks: the README's own command, and linters for the fil
   With two packages at once on those cores, four other tests lost a lease or timed out, and with one at a time none did. Other work disturbed the first of those runs, so it proves little.
   Each package now gets two cores. Under four cores, the race detector is left out for `internal/node`, the floods and the faults, and the script says so.
 
-## Three groups
+## Four groups
 
 At f9e8262d, seven tests with real leases failed on a host that was short of CPU. That host took 14% from eight busy cores, and 32% from all 32. So the simulations held up the other lanes, though they shared no core.
-They now run first, and the floods and faults run last. Every lane has at least the cores that it had. Four of the seven failures were also traced to bugs, which are fixed.
+They now run first, and the floods and faults run last. `clusters -race` runs by itself, since two of its tests failed beside the other lanes. Every lane has at least the cores that it had. Four of the seven failures were also traced to bugs, which are fixed.

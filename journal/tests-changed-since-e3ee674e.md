@@ -65,5 +65,6 @@ A second model read the changes that have a verdict here, and ran four of them.
 | The drills of a rolling restart and of a silent zone [run alone](stalls-in-tests-that-allow-no-abort.md). | The same limits under **less contention.** For the first, a regression is not ruled out. |
 | The oracle allows `ErrInvalid` after a failed `Prepare`. | **Slightly looser** than rule 27.5. |
 | The rest of the oracle, up to 4082ae6e | Stricter. |
-| Two heavy tests of `clustertest` run alone, and `TestCallersThatWaitForLocksAreNoOverload` prepares its holder. A test of RESUME expects waits to stay. | Not read. |
-| The test of a prepared transaction's remains signals both nodes before it waits for either. Once the first kill took 0.9 s, so the shard was promoted and rightly lost nothing. | Not read. |
+| Two heavy tests of `clustertest` run alone, and `TestCallersThatWaitForLocksAreNoOverload` prepares its holder. A test of RESUME expects waits to stay. | The first three have **easier conditions.** The last is as strict. |
+| The test of a prepared transaction's remains signals both nodes before it waits for either. Once the first kill took 0.9 s, so the shard was promoted and rightly lost nothing. | As strict. |
+| pgfence's slow batches wait for a lock in their own database. They used to take another test's for theirs, and go on too early. | Not read. |

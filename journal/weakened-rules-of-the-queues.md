@@ -74,3 +74,5 @@ This shows that some such time is needed, which grows with the round trip, and n
 
 **Rule 17.10.** Let the round trip be R. The last request that is answered before a break left at least R before it. After a second's break, TCP, TLS and one question take 3R. So a client hears nothing newer for 1 s + 4R, which is over 1.5 s once R passes 125 ms. An overloaded owner's queue adds to R.
 Rule 17.2 then needs a longer lease, and 1.85 s still keeps rule 12. From 50 to 125 ms the need comes only from the present pace of renewals and dials, so that part is not proved.
+
+**A second model's reading.** The argument for rule 10.2 holds. Rule 10.3 counts only short ranges, so it is not wholly restored. For rules 17.8 to 17.10 some extension is shown to be needed, but not their times, which stay open.

@@ -196,7 +196,7 @@ func (b bank) sendSlowly(batch *pgx.Batch, meanwhile ...func()) error {
 	done := make(chan error, 1)
 	go func() { done <- b.send(&slow) }()
 	for i, f := range meanwhile {
-		for len(done) == 0 && b.number(fmt.Sprint("select count(*) from pg_locks where not granted and objid = ", i)) == 0 {
+		for len(done) == 0 && b.number(fmt.Sprint("select count(*) from pg_locks join pg_database on oid = database where datname = current_database() and not granted and objid = ", i)) == 0 {
 			time.Sleep(time.Millisecond)
 		}
 		f()
@@ -352,4 +352,19 @@ func TestAReplacedRowRefusesAnEarlierRead(t *testing.T) {
 		}
 	}
 	play(t, scenes)
+}
+
+func TestAReadIsNotStaleForARemovalByItsOwnTransaction(t *testing.T) {
+	suite.KnownIssue(t)
+	play(t, map[string]func(bank){"of another row under the same lock": func(b bank) {
+		byTens, txn := accounts, b.locks.Begin()
+		defer txn.Release(b.Context())
+		byTens.LockKey = func(id int64) rowlock.Key { return rowlock.Int(id / 10) }
+		earlier := b.hold(txn, rowlock.Exclusive, 1)
+		_, stamp, err := pgfence.Read(b.Context(), b.db, byTens, b.hold(txn, rowlock.Exclusive, 1, 2), []int64{11}, "balance", pgx.RowTo[int64])
+		b.must(err)
+		b.must(b.delete(stamp))
+		_, _, err = pgfence.Read(b.Context(), b.db, byTens, earlier, []int64{12}, "balance", pgx.RowTo[int64])
+		b.must(err)
+	}})
 }

@@ -11,6 +11,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A full owner lists no release behind a silent standby](a-full-owner-lists-no-release.md) |
+|  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
 |  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
 |  | [A flipped bit outside a record's checksum splits etcd](a-flipped-bit-outside-a-records-checksum-splits-etcd.md) |
 |  | [A fixed seat's move cannot be taken back](a-fixed-seats-move-cannot-be-taken-back.md) |
@@ -102,7 +104,6 @@ These are fixed.
 | --- | --- |
 |  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A live transaction is listed as ended](a-live-transaction-is-listed-as-ended.md) |
-|  | [A full owner lists no release behind a silent standby](a-full-owner-lists-no-release.md) |
 |  | [Large releases pass a silent standby one by one](large-releases-pass-a-silent-standby-one-by-one.md) |
 |  | [A handful of transactions were kept outside a table whose jam had ended](a-handful-was-kept-outside-after-a-jam.md) |
 |  | [Keys that were folded beside an open call did not weigh](keys-that-were-folded-beside-an-open-call-did-not-weigh.md) |

@@ -1,6 +1,6 @@
 # A full owner lists no release behind a silent standby
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: open in part.
 
 **Found by** a model-run check from outside.
 
@@ -14,3 +14,5 @@ Each look also covers the latest 128 ends, so a release does not wait for a roun
 **Cost.** Up to 64 heads for a shard beyond lock memory, and an uncharged note of about 60 bytes for each end that is put off.
 
 **Test.** `TestAReleaseThatOthersWaitForPassesASilentStandbyThoughLockMemoryIsFull` in `internal/core/owner`. It also fails if the head is not queued.
+
+**Still open.** On real processes, a second model-run check saw the same scene fail in three runs of four, while the releasing client dialled again and again. By its reading, `oweFor` refuses that link, RESUME drops its debts, and `mayWant` lists only branches that have one. No marked test shows that yet.
