@@ -67,4 +67,3 @@ A second model read the changes that have a verdict here, and ran four of them.
 | The rest of the oracle, up to 4082ae6e | Stricter. |
 | Two heavy tests of `clustertest` run alone, and `TestCallersThatWaitForLocksAreNoOverload` prepares its holder. A test of RESUME expects waits to stay. | The first three have **easier conditions.** The last is as strict. |
 | The test of a prepared transaction's remains signals both nodes before it waits for either. Once the first kill took 0.9 s, so the shard was promoted and rightly lost nothing. | As strict. |
-| pgfence's slow batches wait for a lock in their own database. They used to take another test's for theirs, and go on too early. | Not read. |

@@ -196,7 +196,7 @@ func (b bank) sendSlowly(batch *pgx.Batch, meanwhile ...func()) error {
 	done := make(chan error, 1)
 	go func() { done <- b.send(&slow) }()
 	for i, f := range meanwhile {
-		for len(done) == 0 && b.number(fmt.Sprint("select count(*) from pg_locks join pg_database on oid = database where datname = current_database() and not granted and objid = ", i)) == 0 {
+		for len(done) == 0 && b.number(fmt.Sprint("select count(*) from pg_locks where not granted and objid = ", i)) == 0 {
 			time.Sleep(time.Millisecond)
 		}
 		f()
@@ -222,6 +222,12 @@ func TestRemovalsOfOtherRowsRefuseNoIncrementWhoseLockIsHeld(t *testing.T) {
 	play(t, map[string]func(bank){
 		"before and during a slow statement of its batch": func(b bank) {
 			_, _, grant := b.longHolder()
+			b.replaceOthers()
+			b.must(b.sendSlowly(b.increments(grant, 1), b.replaceOthers))
+		},
+		"even if the generation that it has seen is just full": func(b bank) {
+			_, _, grant := b.longHolder()
+			b.exec("select setval('rowlock_removal_count', last_value + last_value % 2) from rowlock_removal_count")
 			b.replaceOthers()
 			b.must(b.sendSlowly(b.increments(grant, 1), b.replaceOthers))
 		},
