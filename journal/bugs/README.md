@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A fold took the generation that a running batch had named](a-fold-took-the-generation-that-a-batch-had-named.md) |
 |  | [Two inits at once can leave a cluster of two waiting](two-inits-can-leave-two-nodes-waiting.md) |
 |  | [A full owner lists no release behind a silent standby](a-full-owner-lists-no-release.md) |
 |  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
@@ -103,7 +104,6 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
-|  | [A fold took the generation that a running batch had named](a-fold-took-the-generation-that-a-batch-had-named.md) |
 |  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A live transaction is listed as ended](a-live-transaction-is-listed-as-ended.md) |
 |  | [Large releases pass a silent standby one by one](large-releases-pass-a-silent-standby-one-by-one.md) |

@@ -1,6 +1,6 @@
 # A fold took the generation that a running batch had named
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: open.
 
 **Found by** a run of CI.
 
@@ -8,8 +8,6 @@ Ids: none (found later). State: fixed.
 
 **Cause.** A fold keeps the generations with an entry that is newer than a running transaction. If the one that the batch had named was just full, it had none.
 
-**Fix.** It keeps the generation before those too.
+**Attempts.** To keep the generation before those, always or only if it was just full, failed other tests of pgfence. Neither was kept.
 
-**Cost.** Up to 8,192 more entries while an old transaction runs.
-
-**Test.** The scene of a full generation in `TestRemovalsOfOtherRowsRefuseNoIncrementWhoseLockIsHeld`, in `pgfence`.
+**Still open.** `TestAFoldRefusesNoIncrementOfARunningBatch` is marked as expected to fail.

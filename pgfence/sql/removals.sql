@@ -73,9 +73,8 @@ begin
     if not pg_try_advisory_xact_lock(x'726f776c'::int, '@home@.rowlock_floors'::regclass::oid::int) then
         return;
     end if;
-    -- A running batch may have named the generation before its first newer entry, if that was just full.
-    first_kept := least(first_kept, (select min(generation) - 1 from @home@.rowlock_recent_removals
-        where generation <= first_kept and fence > 0 and age(xmin) between wrapped_around and oldest));
+    first_kept := least(first_kept, (select min(generation) from @home@.rowlock_recent_removals
+        where generation < first_kept and fence > 0 and age(xmin) between wrapped_around and oldest));
     with folded as (delete from @home@.rowlock_recent_removals where generation < first_kept and fence > 0 returning *)
     insert into @home@.rowlock_floors as floor (relation, space, fence, generation)
     select relation, space, max(fence), max(generation) from folded group by 1, 2
