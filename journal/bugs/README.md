@@ -12,7 +12,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [A fold took the generation that a running batch had named](a-fold-took-the-generation-that-a-batch-had-named.md) |
-|  | [Two inits at once can leave a cluster of two waiting](two-inits-can-leave-two-nodes-waiting.md) |
 |  | [A full owner lists no release behind a silent standby](a-full-owner-lists-no-release.md) |
 |  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
 |  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
@@ -117,6 +116,7 @@ These are fixed.
 |  | [The libraries stayed at a cut-off node behind a balancer](the-libraries-stayed-at-a-cut-off-node-behind-a-balancer.md) |
 |  | [Closing a client made `prepare` and `Attach` answer wrongly](close-made-prepare-and-attach-answer-wrongly.md) |
 |  | [TypeScript's background release of prepared locks had gaps](typescripts-background-release-has-gaps.md) |
+|  | [Two inits at once could found a cluster that never served](two-inits-can-leave-two-nodes-waiting.md) |
 |  | [Many changes of settings at once made a hand-over take ten seconds](changes-of-settings-crowded-out-moves.md) |
 |  | [A node that was half a second late made `rowlock recover` fail](a-late-node-failed-a-recovery.md) |
 |  | [A coordinator that was away while the CA changed never voted again](a-change-of-the-ca-locked-a-coordinator-out.md) |

@@ -277,6 +277,51 @@ func TestInitsThatRaceFoundOneCluster(t *testing.T) {
 	})
 }
 
+// Whichever init has won, and whatever the others have left in the folders.
+func TestAClusterThatRacingInitsHaveFoundedServes(t *testing.T) {
+	search(t, *seeds/6, 0, func(w *world) {
+		for _, m := range w.machines {
+			m.Seeds = []string{"n0"}
+		}
+		w.raceCommands(w.initAt, func() {})
+		for _, m := range w.machines {
+			if !m.up {
+				w.boot(m)
+			}
+		}
+		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.Disk.Cluster.ID != "" }) {
+			w.runUntil("it does not serve", w.whole)
+		}
+	})
+}
+
+// The second init asks just before the first one's founder adopts its cluster, and then gets the promise of every other node.
+func TestAnInitThatLosesARaceLeavesNoFolderEmpty(t *testing.T) {
+	for nodes := 2; nodes <= 4; nodes++ {
+		w := newWorld(0, 3, map[string]int{})
+		w.machines, w.unlucky = w.machines[:nodes], nil
+		plan := func(coordinator int) []Round {
+			parties := w.answers(w.machines[0])
+			p, _ := PlanInit(w.firstRecord(parties[coordinator:][:1]), parties)
+			return p.Rounds()
+		}
+		ask := func(rounds ...Round) {
+			for _, round := range rounds {
+				for _, addr := range round.To {
+					w.take(w.at(addr), round.Request)
+				}
+			}
+		}
+		first := plan(0)
+		ask(first[0])
+		second := plan(1)
+		ask(first[1], second[0], first[2])
+		if w.runUntil("it does not serve", w.whole); w.broken != "" {
+			t.Errorf("with %d nodes %s: %s", nodes, w.broken, Decide(w.machines[0].State, w.answers(w.machines[0]), 0).Why)
+		}
+	}
+}
+
 // initAt finds, besides the nodes that rule 9 needs, only a few of the rest.
 func (w *world) initAt(m *machine) {
 	w.command(m, func(answers []State) *Plan {

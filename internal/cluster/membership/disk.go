@@ -28,6 +28,19 @@ type Founding struct {
 	Epoch      uint64 `json:"epoch"`
 	// Founders are its coordinators, and those of the earlier such plans that it has yet to supersede.
 	Founders []record.Node `json:"founders"`
+	// Before are, in a folder, the IDs of the earlier such plans that it has promised. One of those may have taken effect just in time.
+	Before []string `json:"before,omitempty"`
+}
+
+// mostBefore is how many commands can overtake the one that wins, and leave the folder filled. Greetings carry their IDs.
+const mostBefore = record.MaxKeepers
+
+// after returns what a folder keeps of f, if it had promised old until then.
+func (f Founding) after(old *Founding) *Founding {
+	if old != nil {
+		f.Before = append([]string{old.ID}, old.Before[:min(len(old.Before), mostBefore-1)]...)
+	}
+	return &f
 }
 
 // Learn takes in a checkpoint from any source. It ignores one of another cluster, unless that has replaced its own.
@@ -38,6 +51,8 @@ func (d Disk) Learn(c record.Checkpoint) Disk {
 	case own == c.Cluster.ID:
 		d.Epoch = max(d.Epoch, c.Epoch) // once disks have gone back, the latest checkpoint need not have the highest epoch
 	case own != "" && !c.Cluster.Replaces(own):
+	case d.Founding != nil && slices.Contains(d.Founding.Before, c.Cluster.ID):
+		return Disk{Checkpoint: c, Promised: d.Promised, Founding: d.Founding, Filled: true} // as in the last case, but its later promise stands
 	case d.Founding == nil || d.Founding.ID != c.Cluster.ID:
 		return Disk{Checkpoint: c, Promised: d.Promised, Founding: d.Founding} // it may have promised a plan that starts from c
 	case d.Promised > d.Founding.Generation:

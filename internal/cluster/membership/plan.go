@@ -112,8 +112,8 @@ func (p *Plan) found(first record.Checkpoint, parties []State) {
 	keepers, second := neverTwo(record.Union(keepers))
 	first.Keepers = record.FirstKeepers(keepers)
 	first.Keepers.Absent = record.FirstKeepers(second).Nodes
-	earlier := without(p.Earlier, p.stopped)
-	p.First, p.Founding = first, &Founding{first.Cluster.ID, p.Generation, first.Epoch, record.Union(first.Coordinators.Nodes, earlier)}
+	all := record.Union(first.Coordinators.Nodes, without(p.Earlier, p.stopped))
+	p.First, p.Founding = first, &Founding{ID: first.Cluster.ID, Generation: p.Generation, Epoch: first.Epoch, Founders: all}
 }
 
 // founders lists the nodes at which an earlier init or forced recovery may yet found a cluster, by these states.
@@ -257,7 +257,7 @@ func (s State) promise(p *Plan) State {
 		s.Handover = nil
 	}
 	if s.Disk.Promised = p.Generation; p.Founding != nil {
-		s.Disk.Founding = p.Founding
+		s.Disk.Founding = p.Founding.after(s.Disk.Founding)
 	}
 	if slices.Contains(p.Voters, s.Voter()) {
 		s.Phase, s.Group = Accepted, p.First.Cluster.Group
