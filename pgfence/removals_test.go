@@ -370,13 +370,30 @@ func TestAReadIsNotStaleForARemovalByItsOwnTransaction(t *testing.T) {
 }
 
 func TestAFoldRefusesNoIncrementOfARunningBatch(t *testing.T) {
-	suite.KnownIssue(t)
-	play(t, map[string]func(bank){
-		"even if the generation that it has seen is just full": func(b bank) {
+	scenes := map[string]func(bank){}
+	for more, state := range []string{"just full", "half full"} {
+		begin := func(b bank) rowlock.Grant {
 			_, _, grant := b.longHolder()
-			b.exec("select setval('rowlock_removal_count', last_value + last_value % 2) from rowlock_removal_count")
+			b.exec(fmt.Sprintf("select setval('rowlock_removal_count', last_value + last_value %% 2 + %d) from rowlock_removal_count", more))
 			b.replaceOthers()
-			b.must(b.sendSlowly(b.increments(grant, 1), b.replaceOthers))
-		},
-	})
+			return grant
+		}
+		scenes["even if the generation that it has seen is "+state] = func(b bank) {
+			b.must(b.sendSlowly(b.increments(begin(b), 1), b.replaceOthers))
+		}
+		scenes["if the next removals are rolled back when that is "+state] = func(b bank) {
+			b.must(b.sendSlowly(b.increments(begin(b), 1), func() {
+				tx := b.snapshot(pgx.ReadCommitted)
+				_, stamp, err := pgfence.Read(b.Context(), tx, accounts, b.grant(3, 4, 5, 6, 7), []int64{3, 4, 5, 6, 7}, "balance", pgx.RowTo[int64])
+				b.must(errors.Join(err, tx.SendBatch(b.Context(), replacing(stamp)).Close(), tx.Rollback(b.Context())))
+				b.replaceOthers()
+			}))
+		}
+		scenes["if it folds by itself when that is "+state] = func(b bank) {
+			grant := begin(b)
+			batch := replacing(b.read(10, 11, 12, 13, 14, 15, 16, 17, 18, 19))
+			b.must(errors.Join(accounts.Increment(b.Context(), batch, grant, []int64{1}, "balance = balance + 1"), b.send(batch)))
+		}
+	}
+	play(t, scenes)
 }

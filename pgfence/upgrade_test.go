@@ -117,7 +117,34 @@ func TestTablesOfEarlierReleasesKeepTheirFences(t *testing.T) {
 			}
 		}
 	}
-	for _, release := range []string{"01b90d7", "ae9974d2", "e3ee674e", "c4073806"} {
+	scenes["de84848f's stamps, removals, floors and pin are kept"] = func(b bank) {
+		const functions = "select sum(hashtext(prosrc)) from pg_proc where starts_with(proname, 'rowlock_')"
+		b.exec("drop schema public cascade; create schema public; create table accounts (id bigint)")
+		b.must(accounts.Install(b.Context(), b.db))
+		current := b.number(functions)
+		b.exec(`drop schema public cascade; create schema public; create table accounts (id bigint primary key, balance bigint not null);
+			insert into accounts select id, 10 * id from generate_series(1, 20) id`)
+		b.exec(b.installOf("de84848f"))
+		paused, later, folded := b.read(1), b.read(1), b.credit(2)
+		b.keepFewRemovals()
+		b.must(b.send(replacing(b.read(2), 2)))
+		b.replaceOthers()
+		recent := b.credit(3)
+		b.must(b.send(replacing(b.read(3), 3)))
+
+		b.must(accounts.Install(b.Context(), b.db))
+		if b.number(functions) != current {
+			b.Error("the functions differ from those of a new database")
+		}
+		_, _, err := pgfence.Read(b.Context(), b.db, accounts, rowlock.Grant{Cluster: "another", Fence: 1}, []int64{4}, "balance", pgx.RowTo[int64])
+		b.wantWrongCluster(err)
+		b.wantStale(b.write(7, paused))
+		b.wantStale(folded())
+		b.wantStale(recent())
+		b.must(errors.Join(b.write(8, later), b.credit(2)()))
+		b.wantBalances(8, 1)
+	}
+	for _, release := range []string{"01b90d7", "ae9974d2", "e3ee674e", "c4073806", "de84848f"} {
 		scenes["a superuser may upgrade what another role has installed with "+release] = func(b bank) {
 			b.exec("drop schema public cascade; create schema public")
 			owner := b

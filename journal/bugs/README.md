@@ -11,7 +11,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
-|  | [A fold took the generation that a running batch had named](a-fold-took-the-generation-that-a-batch-had-named.md) |
 |  | [A full owner lists no release behind a silent standby](a-full-owner-lists-no-release.md) |
 |  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
 |  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
@@ -147,6 +146,7 @@ These are fixed.
 |  | [A call that could never fit made a victim](a-deferred-call-made-a-victim.md) |
 |  | [--max-queue refused the first call of a queue, and missed those that came from another key](max-queue-refused-the-first-and-missed-a-second-key.md) |
 |  | [pgfence's floors refused valid increments at every attempt](pgfences-floors-refused-increments-at-every-attempt.md) |
+|  | [A fold took the generation that a running batch had named](a-fold-took-the-generation-that-a-batch-had-named.md) |
 |  | [pgfence's folds collided with other work](pgfences-folds-collided-with-other-work.md) |
 |  | [A registry's label stopped a node's start](a-registrys-label-stopped-a-nodes-start.md) |
 |  | [The rule for silent clients aborted too many](the-rule-for-silent-clients-aborts-too-many.md) |

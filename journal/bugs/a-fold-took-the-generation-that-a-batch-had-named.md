@@ -1,6 +1,6 @@
 # A fold took the generation that a running batch had named
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a run of CI.
 
@@ -8,6 +8,11 @@ Ids: none (found later). State: open.
 
 **Cause.** A fold keeps the generations with an entry that is newer than a running transaction. If the one that the batch had named was just full, it had none.
 
-**Attempts.** To keep the generation before those, always or only if it was just full, failed other tests of pgfence. Neither was kept.
+**Fix.** A fold also keeps the last generation before those that has an entry. It need not if the only running transaction is its own and keeps its snapshot, since such a one goes by the floors.
 
-**Still open.** `TestAFoldRefusesNoIncrementOfARunningBatch` is marked as expected to fail.
+**What lost.** To keep the generation whose number is one less, always or only if it was just full, kept more than `TestAFoldAndOtherWorkDoNotHinderEachOther` allows.
+It would also miss that a rollback can use up the rest of a generation, and whole ones. So would naming the next generation when the last is full, which was not tried.
+
+**Cost.** Up to 8,192 more removals are kept while an old statement runs. `Install` replaces the functions, and no table changes.
+
+**Test.** `TestAFoldRefusesNoIncrementOfARunningBatch` in `pgfence`, four of whose six scenes failed before. `TestTablesOfEarlierReleasesKeepTheirFences` upgrades a database of de84848f.

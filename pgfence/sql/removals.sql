@@ -10,6 +10,7 @@
 --  4. A fold is part of a user's transaction, which may stay open or prepared for long. So others must not need what it locks:
 --     removals write only to the newest generation, and increments only select from floors and old generations.
 --  5. A batch that is running can name nothing more. So a fold, like VACUUM, leaves what is newer than the oldest running transaction.
+--     It also leaves the last generation before that, which the batch may have named.
 --  6. The first read of a row is refused by an entry too, but by no floor. It sees all that was written, and cannot name a generation.
 --
 -- The parameter locks is a lockList of locks.go.
@@ -61,20 +62,29 @@ create or replace function rowlock_above(relation oid) returns setof oid languag
     select id from above
 $$;
 
+create or replace function rowlock_keeps_snapshot() returns boolean language sql stable as $$
+    select current_setting('transaction_isolation') in ('repeatable read', 'serializable')
+$$;
+
 -- rowlock_fold_removals is rules 2 and 5. If another transaction is folding, or has since this one's snapshot, the work is left for the next time.
 create or replace function rowlock_fold_removals() returns void language plpgsql as $$
 declare
     first_kept bigint := @home@.rowlock_newest_generation() - 2;
-    -- Another role's state may be hidden, and autovacuum has no role. The caller is among these, so its own entries stay.
-    oldest integer := (select max(greatest(age(backend_xmin), age(backend_xid))) from pg_stat_activity
-        where datname = current_database() and usesysid is not null and state is distinct from 'idle in transaction');
     wrapped_around constant integer := -10000000; -- an entry that seems so much newer than the caller is in fact very old
+    oldest integer;
+    any_named boolean;
+    first_newer bigint;
 begin
+    -- Another role's state may be hidden, and autovacuum has no role. The caller is among these, so its own entries stay.
+    select max(greatest(age(backend_xmin), age(backend_xid))), bool_or(pid <> pg_backend_pid() or not @home@.rowlock_keeps_snapshot())
+    into oldest, any_named from pg_stat_activity
+    where datname = current_database() and usesysid is not null and state is distinct from 'idle in transaction' and coalesce(backend_xmin, backend_xid) is not null;
     if not pg_try_advisory_xact_lock(x'726f776c'::int, '@home@.rowlock_floors'::regclass::oid::int) then
         return;
     end if;
-    first_kept := least(first_kept, (select min(generation) from @home@.rowlock_recent_removals
-        where generation < first_kept and fence > 0 and age(xmin) between wrapped_around and oldest));
+    first_newer := (select min(generation) from @home@.rowlock_recent_removals where fence > 0 and age(xmin) between wrapped_around and oldest);
+    first_kept := least(first_kept, first_newer, -- a rollback can leave generations empty
+        (select max(generation) from @home@.rowlock_recent_removals where any_named and generation < first_newer and fence > 0));
     with folded as (delete from @home@.rowlock_recent_removals where generation < first_kept and fence > 0 returning *)
     insert into @home@.rowlock_floors as floor (relation, space, fence, generation)
     select relation, space, max(fence), max(generation) from folded group by 1, 2
@@ -160,7 +170,7 @@ end $$;
 create or replace function rowlock_seen_generation() returns bigint language plpgsql security definer
     set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = off as $$
 begin
-    if current_setting('transaction_isolation') in ('repeatable read', 'serializable') then
+    if @home@.rowlock_keeps_snapshot() then
         return (select coalesce(max(generation) + 1, 0) from @home@.rowlock_floors);
     end if;
     return (select coalesce(max(generation), 0) from @home@.rowlock_recent_removals where fence > 0);
