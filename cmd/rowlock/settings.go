@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
+
+	"rowlock/internal/flagvalue"
 )
 
 // variable returns the environment variable that stands in for a flag: ROWLOCK_LOCK_MEMORY for --lock-memory.
@@ -74,12 +76,11 @@ func fromFile(flags *pflag.FlagSet, path string) error {
 		} else if flags.Changed(name) {
 			continue
 		}
-		_, takesList := flags.Lookup(name).Value.(pflag.SliceValue)
 		for _, v := range values {
 			if v.ShortTag() == "!!null" {
 				v.Value = "" // null and ~ mean what nothing after the colon does
 			}
-			if v.Kind != yaml.ScalarNode || len(values) > 1 && !takesList {
+			if v.Kind != yaml.ScalarNode || len(values) > 1 && !flagvalue.IsList(flags.Lookup(name)) {
 				return fmt.Errorf("%s:%d: %s takes a plain value", path, v.Line, name)
 			} else if err := flags.Set(name, v.Value); err != nil {
 				return fmt.Errorf("%s:%d: %w", path, v.Line, err)

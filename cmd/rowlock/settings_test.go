@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowlock/internal/flagvalue"
+	"rowlock/lab/local/localtest"
 )
 
 func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
@@ -40,10 +41,21 @@ func TestAFlagBeatsTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 		f.Int("shards", 0, "")
 		cmd.MarkFlagRequired("dir")
 		configurable(cmd)
+		flagvalue.IgnorePadding(cmd)
 		cmd.RunE = func(*cobra.Command, []string) error { return fmt.Errorf("%s %d %s %v", *name, memory, *dir, *join) }
 		cmd.SetArgs([]string{"--name", "flag"})
 		if got := cmd.Execute().Error(); !strings.Contains(got, want) {
 			t.Errorf("with the file %q: got %q, want %q", file, got, want)
 		}
 	}
+}
+
+// Settings are read in the order of their names, so the mistake is met last.
+func TestTheProgramReadsListsFromItsFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "node.yaml")
+	file := "join: [127.0.0.1:1, 127.0.0.1:2]\netcd:\n- 127.0.0.1:1\n- 127.0.0.1:2\nhttp-names: [a, b]\nzz: 1\n"
+	if err := os.WriteFile(path, []byte(file), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	localtest.WantMistake(t, "node --config "+path, `there is no setting "zz"`)
 }

@@ -22,7 +22,7 @@ func IgnorePadding(cmd *cobra.Command) {
 		if integerType.MatchString(f.Value.Type()) {
 			f.Value = decimal{f.Value}
 		}
-		if strings.HasSuffix(f.Value.Type(), "Slice") {
+		if IsList(f) {
 			f.Value, f.DefValue = list{f.Value}, strings.Trim(f.DefValue, "[]") // the help hides "[]" only for pflag's own types
 		}
 	})
@@ -30,6 +30,9 @@ func IgnorePadding(cmd *cobra.Command) {
 		IgnorePadding(below)
 	}
 }
+
+// IsList reports whether f takes several values. After IgnorePadding its value is no pflag.SliceValue.
+func IsList(f *pflag.Flag) bool { return strings.HasSuffix(f.Value.Type(), "Slice") }
 
 type decimal struct{ pflag.Value }
 

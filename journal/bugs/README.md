@@ -102,6 +102,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A node refused the lists in its file](a-node-refused-the-lists-in-its-file.md) |
 |  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A live transaction is listed as ended](a-live-transaction-is-listed-as-ended.md) |
 |  | [Large releases pass a silent standby one by one](large-releases-pass-a-silent-standby-one-by-one.md) |
