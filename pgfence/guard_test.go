@@ -1,7 +1,9 @@
 package pgfence_test
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -181,4 +183,41 @@ func TestGuards(t *testing.T) {
 			b.wantBalances(10)
 		},
 	})
+}
+
+func TestInstallTakesNoColumnOfTheUsersForFences(t *testing.T) {
+	const anew = `drop schema public cascade; create schema public;
+		create table accounts (id bigint primary key, balance bigint not null); insert into accounts values (1, 10);`
+	scenes := map[string]func(bank){}
+	for _, sql := range []string{
+		"alter table accounts add fence bigint default 120",
+		"alter table accounts add fence text",
+		"create table plots (fence bigint) inherits (accounts); insert into plots values (2, 20, 120)",
+	} {
+		scenes["refused after "+sql] = func(b bank) {
+			b.exec(anew + sql)
+			if err := accounts.Install(b.Context(), b.db); err == nil || !strings.Contains(err.Error(), "would overwrite") {
+				b.Errorf("got %v, want the column refused", err)
+			}
+			b.exec("drop table if exists plots")
+			b.exec("update accounts set balance = 0")
+		}
+	}
+	for _, sql := range []string{
+		"alter table accounts add fence bigint not null default 0",
+		"alter table accounts add fence bigint",
+		"alter table accounts add fence bigint default 120; comment on column accounts.fence is 'pgfence'",
+	} {
+		scenes["accepted after "+sql] = func(b bank) {
+			b.exec(anew + sql)
+			b.must(accounts.Install(b.Context(), b.db))
+			b.must(errors.Join(b.update("balance = 7", 1), accounts.Install(b.Context(), b.db)))
+		}
+	}
+	scenes["its own is accepted after the guard was dropped"] = func(b bank) {
+		b.must(b.update("balance = 7", 1))
+		b.exec("drop trigger rowlock_guard_rows on accounts; drop trigger rowlock_guard_statements on accounts")
+		b.must(accounts.Install(b.Context(), b.db))
+	}
+	play(t, scenes)
 }

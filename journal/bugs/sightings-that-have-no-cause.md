@@ -24,7 +24,7 @@ Its record is gone, and allowed two causes: rule 4.6, or [a call that had steppe
 First calls that waited for up to 0.5 s for free keys have been [traced and fixed](a-handful-was-kept-outside-after-a-jam.md). The wait of 0.83 s may have been the same.
 Two tests [lost a lease in one run](../stalls-in-tests-that-allow-no-abort.md#stalls-under-the-race-detector) under the race detector.
 
-**Leads from model-run readings, not reproduced.** pgfence's `Install` takes over any column that is named `fence`, so writes would overwrite a user's own. A connection's cached layout could miss that `search_path` now leads to a partitioned table.
+**Leads from model-run readings, not reproduced.** A connection's cached layout could miss that `search_path` now leads to a partitioned table.
 An `Attach` that is cut short by `Close` may say `ErrAborted` of a whole transaction, and one that meets a full owner says `ErrLimit` after it has aborted the earlier client. A backup whose line ends were changed is read without its checksum.
 
 **In CI at cdfc2c1b, under the race detector and beside six other lanes.** `TestASilentClientLosesJustTheLocksThatAHolderWaitsFor` once granted a newcomer the lock of a silent client. By the code, a newcomer's wait counts once its own client has been quiet for a moment. 200 more runs without the detector passed.

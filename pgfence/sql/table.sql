@@ -22,6 +22,30 @@ begin
     end loop;
 end $$;
 
+-- The first release's example made this trigger. It would refuse an increment that comes out of order.
+create or replace function rowlock_is_first_guard(trigger_name name, id oid) returns boolean language sql stable as $$
+    select trigger_name = 'fence' and pg_get_triggerdef(id) like '% WHEN ((new.fence < old.fence)) EXECUTE FUNCTION %refuse_stale()'
+$$;
+
+-- rowlock_check_column refuses a column named fence that may be the user's own, in a table that nothing shows to have been installed.
+create or replace function rowlock_check_column(top regclass) returns void language plpgsql as $$
+declare
+    in_use boolean := (select atttypid <> 'bigint'::regtype from pg_attribute where attrelid = top and attname = 'fence');
+begin
+    if exists (select from pg_attribute where attrelid = top and attname = 'fence' and col_description(attrelid, attnum) = 'pgfence')
+        or exists (select from pg_trigger where tgrelid = top and (starts_with(tgname, 'rowlock_guard') or @home@.rowlock_is_first_guard(tgname, oid))) then
+        return;
+    end if;
+    if not in_use then
+        execute format('select exists (select from only %s where fence <> 0)', top) into in_use;
+    end if;
+    if in_use then
+        raise duplicate_column using message = format('pgfence would overwrite the column fence of %s: rename it. '
+            'Or, if it holds the fences of rowlock, run: comment on column %1$s.fence is ''pgfence''', top);
+    end if;
+    perform @home@.rowlock_check_column(inhrelid) from pg_inherits where inhparent = top;
+end $$;
+
 -- rowlock_install guards a table and all that are below it. It changes only what is missing: even an ALTER TABLE that
 -- has nothing to do waits for every reader of the table, and all later readers wait for it.
 --
@@ -34,17 +58,17 @@ declare
     suffix text;
     trigger_name name;
 begin
+    perform @home@.rowlock_check_column(top);
     if not exists (select from pg_attribute where attrelid = top and attname = 'fence') then
         execute format('alter table %s add column if not exists fence bigint not null default 0', top);
+        execute format('comment on column %s.fence is ''pgfence''', top);
     end if;
     for guarded, suffix in
         with recursive tree(id, depth) as (select top::oid, 0 union select inhrelid, depth + 1 from pg_inherits join tree on inhparent = tree.id)
         select id, case relkind when 'p' then '_' || id else '' end from tree join pg_class on pg_class.oid = tree.id order by depth
     loop
         for trigger_name in
-            select tgname from pg_trigger where tgrelid = guarded and (tgname in ('rowlock_guard', 'rowlock_admit')
-                -- The first release's example made this one. It would refuse an increment that comes out of order.
-                or tgname = 'fence' and tgparentid = 0 and pg_get_triggerdef(oid) like '% WHEN ((new.fence < old.fence)) EXECUTE FUNCTION %refuse_stale()')
+            select tgname from pg_trigger where tgrelid = guarded and (tgname in ('rowlock_guard', 'rowlock_admit') or tgparentid = 0 and @home@.rowlock_is_first_guard(tgname, oid))
         loop
             execute format('drop trigger %I on %s', trigger_name, guarded); -- of an earlier release
         end loop;
