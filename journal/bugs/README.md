@@ -12,13 +12,11 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [A full owner lists no release behind a silent standby](a-full-owner-lists-no-release.md) |
-|  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
 |  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
 |  | [A flipped bit outside a record's checksum splits etcd](a-flipped-bit-outside-a-records-checksum-splits-etcd.md) |
 |  | [A fixed seat's move cannot be taken back](a-fixed-seats-move-cannot-be-taken-back.md) |
 |  | [Silent keepers slow changes of settings](silent-keepers-slow-changes-of-settings.md) |
 |  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
-|  | [A write is stale after an increment of its own transaction](a-write-is-stale-after-its-own-increment.md) |
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A far client that must still connect misses a promotion](a-far-client-that-must-connect-misses-a-promotion.md) |
@@ -148,6 +146,9 @@ These are fixed.
 |  | [--max-queue refused the first call of a queue, and missed those that came from another key](max-queue-refused-the-first-and-missed-a-second-key.md) |
 |  | [pgfence's floors refused valid increments at every attempt](pgfences-floors-refused-increments-at-every-attempt.md) |
 |  | [A fold took the generation that a running batch had named](a-fold-took-the-generation-that-a-batch-had-named.md) |
+|  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
+|  | [A write is stale after an increment of its own transaction](a-write-is-stale-after-its-own-increment.md) |
+|  | [pgfence took over a user's column named fence](pgfence-took-over-a-users-column.md) |
 |  | [pgfence's folds collided with other work](pgfences-folds-collided-with-other-work.md) |
 |  | [A registry's label stopped a node's start](a-registrys-label-stopped-a-nodes-start.md) |
 |  | [The rule for silent clients aborted too many](the-rule-for-silent-clients-aborts-too-many.md) |
