@@ -1,11 +1,15 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/folder"
@@ -82,8 +86,15 @@ func readBackup(path string) (b record.Backup, fields map[string]json.RawMessage
 	if err := json.Unmarshal(text, &b); err != nil {
 		return b, nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
-	if err := b.Check(); err != nil {
+	if err := cmp.Or(checkNothingIsDropped(text, fields["tables"]), b.Check()); err != nil {
 		return b, nil, fmt.Errorf("%s is not a backup that can be restored: %w", path, err)
 	}
 	return b, fields, nil
+}
+
+// checkNothingIsDropped finds the mistakes of an edit that json.Unmarshal passes over: a name that stands twice, and a misspelt setting.
+func checkNothingIsDropped(backup, tables []byte) error {
+	settings := json.NewDecoder(bytes.NewReader(tables))
+	settings.DisallowUnknownFields()
+	return cmp.Or(protojson.Unmarshal(backup, new(structpb.Struct)), settings.Decode(new(record.Tables)))
 }

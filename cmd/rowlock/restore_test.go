@@ -51,6 +51,9 @@ func TestRestoreRefusesWhatIsNoBackupAndLeavesItAlone(t *testing.T) {
 	for text, want := range map[string]string{
 		status: `it has no "epoch"`,
 		`{"shards": 64, "epochs": 50000, "tables": {}}`:                          `it has no "epoch"`,
+		`{"shards": 64, "epoch": 5, "tables": {"7": {"exact-limit": 70}}}`:       `unknown field "exact-limit"`,
+		`{"shards": 64, "epoch": 5, "tables": {"7": {"budget": 7}, "7": {}}}`:    `duplicate map key "7"`,
+		`{"shards": 64, "epoch": 50000, "tables": {}, "epoch": 5}`:               `duplicate map key "epoch"`,
 		`{"shards": 64, "epoch": null, "tables": {}}`:                            `it has no "epoch"`,
 		`{"shards": 64, "epoch": 5, "table": {"7": {"budget": 70}}}`:             `it has no "tables"`,
 		`{"shards": 64, "epoch": 18446744073709551615, "tables": {}}`:            "past the last",

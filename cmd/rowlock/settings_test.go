@@ -59,3 +59,10 @@ func TestTheProgramReadsListsFromItsFile(t *testing.T) {
 	}
 	localtest.WantMistake(t, "node --config "+path, `there is no setting "zz"`)
 }
+
+func TestAClustersNameThatNoRequestCouldCarryIsRefused(t *testing.T) {
+	for _, name := range []string{"ledger\r", "ledger\n", " ledger"} {
+		t.Setenv("ROWLOCK_CLUSTER", name)
+		localtest.WantMistake(t, "node --scratch --shards 4 --dir "+t.TempDir(), "line end")
+	}
+}

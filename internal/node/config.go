@@ -9,7 +9,10 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 
 	"rowlock/internal/cluster/record"
 )
@@ -113,6 +116,8 @@ func (c *Config) complete() error {
 		return errors.New("a node needs the name of its cluster (--cluster), or --single to be one by itself")
 	case len(c.clusterName()) > 64 || c.pinned() != "" && !wholeID.MatchString(c.Cluster):
 		return fmt.Errorf(`--cluster takes a name, which has no slash and at most 64 bytes, or a whole ID as "rowlock status" prints it, unlike %q`, c.Cluster)
+	case !httpguts.ValidHeaderFieldValue(c.Cluster) || strings.TrimLeft(c.Cluster, " \t") != c.Cluster: // each request between nodes has it in a header
+		return fmt.Errorf("--cluster has a line end, a control character or a leading space: %q", c.Cluster)
 	case c.Single && c.Scratch:
 		return errors.New("a node that is a cluster by itself (--single) is its only keeper: leave out --scratch")
 	case !c.Single && !c.external() && (c.Shards != 0 || c.Defaults != record.Settings{}):

@@ -100,6 +100,12 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A line end in a cluster's name founded a cluster that never served](a-line-end-in-a-clusters-name-founded-a-dead-cluster.md) |
+|  | [A CRL in `ca.crt` stopped every member of etcd](a-crl-in-the-bundle-stopped-etcd.md) |
+|  | [A node took up a certificate without server auth](a-node-took-up-a-certificate-without-server-auth.md) |
+|  | [`restore` dropped settings of an edited backup](restore-dropped-settings-of-an-edited-backup.md) |
+|  | [The ledger's recovery of a settlement failed beside live transfers](the-ledgers-recovery-failed-beside-live-transfers.md) |
+|  | [The libraries stayed at a cut-off node after a call that took nothing](the-libraries-stayed-at-a-cut-off-node-after-an-empty-grant.md) |
 |  | [A node refused the lists in its file](a-node-refused-the-lists-in-its-file.md) |
 |  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A live transaction is listed as ended](a-live-transaction-is-listed-as-ended.md) |

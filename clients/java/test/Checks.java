@@ -150,6 +150,16 @@ record Checks(String address, Client client, long table) {
     }
   }
 
+  void aTransactionThatHasTakenNoKeysLeavesANodeThatIsCutOff() throws Exception {
+    try (Client stranded = new Client(List.of(System.getenv("GRANTING_CUT_OFF_NODE")))) {
+      Txn txn = stranded.begin(PATIENT);
+      assert kindOf(() -> {
+        for (int i = 0; i < 200; i++, Thread.sleep(100)) txn.lock(table, Mode.EXCLUSIVE);
+        return null;
+      }) == Kind.ABORTED;
+    }
+  }
+
   void aTransactionLivesOnThoughItsNodeHadNoRoomToBeginIt() throws Exception {
     try (Client crowded = new Client(List.of(System.getenv("CROWDED_NODE"))); Txn left = crowded.begin(PATIENT); Txn txn = crowded.begin(PATIENT)) {
       assert kindOf(() -> left.lock(table, Mode.EXCLUSIVE, 1)) == Kind.LIMIT;

@@ -97,13 +97,13 @@ export class Txn {
   /** Waits until it can have all the keys. One call takes about 100,000 integer keys at most. */
   async lock(table: Table, mode: Mode, keys: Key[], { noWait, signal }: LockOptions = {}): Promise<Grant> {
     const ints = keys.every(isInt) ? keys.map(int64) : undefined, lock = { ...tableTo(table), mode, keys: ints ? [] : keys.map(keyTo), noWait };
-    return grantFrom((await this.#lock({ lock, ints }, signal)).grants[0], (ints ?? lock.keys).length);
+    return grantFrom((await this.#lock({ lock, ints }, signal, () => (ints ?? lock.keys).length > 0)).grants[0], (ints ?? lock.keys).length);
   }
 
   /** Is `lock` for keys of several tables, or in several modes, with a grant for each request. It is granted whole or not at all. */
   async lockAll(requests: { table: Table; mode: Mode; keys: Key[] }[], { signal }: CallOptions = {}): Promise<Grant[]> {
     const asked = requests.map(({ table, mode, keys }) => ({ ...tableTo(table), mode, keys: keys.map(keyTo) }));
-    const { grants } = await this.#lock({ lockAll: { requests: asked } }, signal);
+    const { grants } = await this.#lock({ lockAll: { requests: asked } }, signal, () => asked.some(({ keys }) => keys.length > 0));
     return asked.map(({ keys }, i) => grantFrom(grants[i], keys.length));
   }
 
@@ -128,7 +128,7 @@ export class Txn {
   /** Locks the first keys that it can have without waiting, at most limit of them, as SKIP LOCKED does. The limit may be Infinity. */
   async lockAvailable(table: Table, mode: Mode, limit: number, keys: Key[], { signal }: CallOptions = {}): Promise<Grant & { keys: Key[] }> {
     limit = int32('the limit', Math.floor(Math.min(limit, 2 ** 31 - 1))); // that is more keys than a request can have
-    const reply = await this.#lock({ lockAvailable: { ...tableTo(table), mode, limit, keys: keys.map(keyTo) } }, signal);
+    const reply = await this.#lock({ lockAvailable: { ...tableTo(table), mode, limit, keys: keys.map(keyTo) } }, signal, (taken) => taken.keys.length > 0);
     return { ...grantFrom(reply.grants[0], reply.keys.length), keys: reply.keys.map(keyFrom) };
   }
 
@@ -254,12 +254,12 @@ export class Txn {
   }
 
   // A silent node cannot count the lock timeout. The call may have been granted there, so it fails with `unavailable`, and not with `timeout`.
-  async #lock(command: Message, signal?: AbortSignal): Promise<Message> {
+  async #lock(command: Message, signal?: AbortSignal, tookAny: (reply: Message) => boolean = () => true): Promise<Message> {
     this.#stage = Math.max(this.#stage, Stage.asking);
     command.patienceMs = patienceOf([signal, this.#terms.signal]);
     const reply = await this.#call(command, signal, Math.min((this.#terms.lockTimeoutMs || Infinity) + timeoutGraceMs, giveUpAfterMs));
     const grants: Message[] = reply.grants;
-    this.#stage = Math.max(this.#stage, Stage.holding);
+    if (tookAny(reply)) this.#stage = Math.max(this.#stage, Stage.holding);
     grants.forEach((grant) => this.#checkCluster(grant.cluster));
     this.waitedMs += grants.reduce((longest, grant) => Math.max(longest, grant.waitedMs), 0);
     return reply;

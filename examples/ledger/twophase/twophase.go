@@ -236,9 +236,16 @@ func (s Servers) Recover(ctx context.Context, server int, patience time.Duration
 		}
 		if err == nil {
 			err = finish(ctx, s[server], attempt, decision)
+			for tries := 0; tries < 100 && hasCode(err, beingFinished); tries++ {
+				time.Sleep(time.Millisecond)
+				err = finish(ctx, s[server], attempt, decision)
+			}
+			if hasCode(err, finishedAlready) { // by another process, which had the same decision
+				continue
+			}
 		}
 		switch {
-		case err != nil: // the home is down, or another process got there first
+		case err != nil:
 			failed = err
 		case decision:
 			committed++
@@ -247,6 +254,14 @@ func (s Servers) Recover(ctx context.Context, server int, patience time.Duration
 		}
 	}
 	return committed, rolledBack, failed
+}
+
+// PostgreSQL's codes for a prepared transaction that another connection has got to first.
+const beingFinished, finishedAlready = "55000", "42704"
+
+func hasCode(err error, code string) bool {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && e.Code == code
 }
 
 // Transient reports whether work that failed with err may succeed if it is done again.

@@ -102,10 +102,14 @@ func (f files) parse(least Role) (_ *contents, err error) {
 	if IdentityOf(c.pair.Leaf).Role < least {
 		return nil, fmt.Errorf("%s has the common name %q, and not %q", CertFile, c.pair.Leaf.Subject.CommonName, least.CommonName())
 	}
+	return c, c.verify(x509.ExtKeyUsageClientAuth)
+}
+
+func (c *contents) verify(usage x509.ExtKeyUsage) error {
 	between := x509.NewCertPool()
-	between.AppendCertsFromPEM([]byte(f.cert))
-	_, err = c.pair.Leaf.Verify(x509.VerifyOptions{Roots: c.roots, Intermediates: between, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
-	return c, err
+	between.AppendCertsFromPEM([]byte(c.cert))
+	_, err := c.pair.Leaf.Verify(x509.VerifyOptions{Roots: c.roots, Intermediates: between, KeyUsages: []x509.ExtKeyUsage{usage}})
+	return err
 }
 
 func (f *Folder) contents() *contents {
@@ -162,6 +166,8 @@ func (f *Folder) checkHosts(c *contents) error {
 	for _, host := range f.hosts {
 		if c.pair.Leaf.VerifyHostname(host) != nil {
 			return fmt.Errorf("the certificate in %s is not for %s: issue it with --host %[2]s", f.Dir, host)
+		} else if err := c.verify(x509.ExtKeyUsageServerAuth); err != nil {
+			return fmt.Errorf("the certificate in %s is not for server auth: %w", f.Dir, err)
 		}
 	}
 	return nil

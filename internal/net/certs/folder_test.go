@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,4 +64,15 @@ func TestACertificateForAnotherHostIsNotTakenUp(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACertificateWithoutServerAuthServesNoHost(t *testing.T) {
+	ca := certstest.NewAuthority(t)
+	dir := t.TempDir()
+	if err := ca.Issue(dir, certs.Identity{Role: certs.Client, Name: "c"}, time.Hour, "127.0.0.1"); err != nil {
+		t.Fatal(err)
+	}
+	if err := certstest.Load(t, dir).Serve("127.0.0.1"); err == nil || !strings.Contains(err.Error(), "server auth") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -1,6 +1,8 @@
 package certs
 
 import (
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -13,7 +15,7 @@ import (
 type mirror struct{ bundle, pair *os.File }
 
 func newMirror(f files) (*mirror, error) {
-	bundle, err := inMemory(f.bundle)
+	bundle, err := inMemory(f.bundleText())
 	if err != nil {
 		return nil, err
 	}
@@ -27,6 +29,17 @@ func newMirror(f files) (*mirror, error) {
 	return &mirror{bundle, pair}, nil
 }
 
+// bundleText leaves out the blocks that are no certificates, such as a CRL. Go skips those, and etcd refuses the whole file.
+func (f files) bundleText() string {
+	var text []byte
+	for block, rest := pem.Decode([]byte(f.bundle)); block != nil; block, rest = pem.Decode(rest) {
+		if one := pem.EncodeToMemory(block); x509.NewCertPool().AppendCertsFromPEM(one) {
+			text = append(text, one...)
+		}
+	}
+	return string(text)
+}
+
 func (f files) pairText() string { return f.cert + "\n" + f.key }
 
 func (m *mirror) paths() (bundle, cert, key string) {
@@ -34,7 +47,7 @@ func (m *mirror) paths() (bundle, cert, key string) {
 }
 
 func (m *mirror) set(f files) error {
-	return errors.Join(replace(m.bundle, f.bundle), replace(m.pair, f.pairText()))
+	return errors.Join(replace(m.bundle, f.bundleText()), replace(m.pair, f.pairText()))
 }
 
 func pathOf(f *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", f.Fd()) }

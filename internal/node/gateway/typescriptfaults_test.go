@@ -62,6 +62,18 @@ func TestTypeScriptLeavesANodeThatIsCutOffBehindABalancer(t *testing.T) {
 		console.log('ok');`, addr))
 }
 
+func TestTypeScriptLeavesANodeThatIsCutOffAfterCallsThatTookNothing(t *testing.T) {
+	t.Parallel()
+	nodeCommand(t) // skip before starting a gateway
+	addr := serveInClear(t, gateway.Config{CutOff: func() bool { return true }})
+	balanced(t, []int{0}, fmt.Sprintf(`
+		await lock(await client.begin({ leaseMs }), 1);
+		const txn = await new Client([%q]).begin({ leaseMs, signal: AbortSignal.timeout(20_000) });
+		const kind = await Promise.all([txn.lock(table, 'SHARED', []), txn.lockAll([{ table, mode: 'SHARED', keys: [] }]), txn.lockAvailable(table, 'SHARED', 1, [1])])
+		  .then(() => lock(txn, 1)).catch((err) => err.kind ?? String(err));
+		console.log(kind === 'unavailable' ? 'ok' : kind);`, addr))
+}
+
 func TestTypeScriptDoesNotSayThatAPrepareOrAttachThatCloseCutShortChangedNothing(t *testing.T) {
 	t.Parallel()
 	balanced(t, []int{0}, `

@@ -150,7 +150,7 @@ public final class Txn implements AutoCloseable {
     Arrays.stream(ints).forEach(command::addInts);
     var grant = call(command).getGrants(0);
     synchronized (stream) {
-      granted = true;
+      granted |= ints.length > 0 || request.getKeysCount() > 0;
       waitedMs += grant.getWaitedMs();
     }
     return new Grant(grant.getFence(), grant.getCluster());
