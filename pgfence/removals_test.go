@@ -267,6 +267,17 @@ func TestRemovalsOfOtherRowsRefuseNoIncrementAfterSeveralSlowReadsInItsBatch(t *
 	play(t, map[string]func(bank){"under READ COMMITTED": func(b bank) {
 		_, _, grant := b.longHolder()
 		b.must(b.sendSlowly(b.increments(grant, 1), b.replaceOthers, b.replaceOthers))
+	}, "as another role than the one that has installed": func(b bank) {
+		b.exec("create role installer; grant all on all tables in schema public to installer; grant all on rowlock_removal_count to installer")
+		b.exec("alter function rowlock_stamp owner to installer")
+		defer b.exec("alter function rowlock_stamp owner to current_user")
+		_, _, grant := b.longHolder()
+		b.must(b.sendSlowly(b.increments(grant, 1), b.replaceOthers, b.replaceOthers))
+	}, "or after its own deletions under REPEATABLE READ": func(b bank) {
+		_, _, grant := b.longHolder()
+		b.replaceOthers()
+		batch := replacing(b.read(10, 11, 12, 13, 14, 15, 16, 17, 18, 19))
+		b.must(errors.Join(accounts.Increment(b.Context(), batch, grant, []int64{1}, "balance = balance + 1"), b.sendAt(pgx.RepeatableRead, batch)))
 	}})
 }
 
