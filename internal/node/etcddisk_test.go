@@ -1,46 +1,69 @@
 package node_test
 
 import (
+	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"syscall"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"rowlock/internal/cluster/etcdtest"
+	"rowlock/internal/cluster/store"
 	"rowlock/lab/local"
-	"rowlock/lab/suite"
 )
 
-// flipInEtcd waits until the pattern is in a coordinator's database. It then flips bits of the byte at which its group begins, in each match.
+// flipInEtcd finds the pattern in every file of a coordinator's etcd, and flips bits of the byte at which its group begins, in each match.
 func (c cluster) flipInEtcd(i int, pattern string, bits byte) {
 	c.Helper()
-	c.eventually("the database has the record", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(c.Nodes()[i].Dir, "etcd/*/member/snap/db"))
-		if len(paths) != 1 {
-			return false
-		}
-		c.must(c.Signal(i, syscall.SIGSTOP))
-		defer func() { c.must(c.Signal(i, syscall.SIGCONT)) }()
-		data, err := os.ReadFile(paths[0])
+	c.must(c.Signal(i, syscall.SIGSTOP))
+	defer func() { c.must(c.Signal(i, syscall.SIGCONT)) }()
+	paths, _ := filepath.Glob(filepath.Join(c.Nodes()[i].Dir, "etcd/*/member/*/*"))
+	if len(paths) == 0 {
+		c.Fatal("etcd has no files")
+	}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
 		c.must(err)
-		db, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
 		c.must(err)
-		defer db.Close()
-		matches := regexp.MustCompile(pattern).FindAllSubmatchIndex(data, -1)
-		for _, at := range matches {
-			_, err := db.WriteAt([]byte{data[at[2]] ^ bits}, int64(at[2]))
+		defer f.Close()
+		for _, at := range regexp.MustCompile(pattern).FindAllSubmatchIndex(data, -1) {
+			_, err := f.WriteAt([]byte{data[at[2]] ^ bits}, int64(at[2]))
 			c.must(err)
 		}
-		return len(matches) > 0
+	}
+}
+
+// databaseOf returns the pages of a member's database, wherever it keeps them.
+func (c cluster) databaseOf(member *store.Store) []byte {
+	c.Helper()
+	pages, err := store.Hedge(c.Context(), member, func(ctx context.Context, conn *grpc.ClientConn) (pages []byte, _ error) {
+		stream, err := pb.NewMaintenanceClient(conn).Snapshot(ctx, &pb.SnapshotRequest{})
+		for err == nil {
+			var part *pb.SnapshotResponse
+			if part, err = stream.Recv(); err == io.EOF {
+				return pages, nil
+			}
+			pages = append(pages, part.GetBlob()...)
+		}
+		return nil, err
 	})
+	c.must(err)
+	return pages
 }
 
 // Each member judges a conditional write by its own copy of a record, so one that differs parts from the others for good.
 func TestNoMemberOfEtcdAnswersFromARecordWhoseHeaderIsDamaged(t *testing.T) {
-	suite.KnownIssue(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux keeps the database in memory: see docs/known-issues.md")
+	}
 	const key = "/rowlock/map/tables/7"
 	for field, flip := range map[string]struct {
 		header string // the protobuf fields between the key and the value
@@ -55,7 +78,9 @@ func TestNoMemberOfEtcdAnswersFromARecordWhoseHeaderIsDamaged(t *testing.T) {
 			member := etcdtest.Store(c, c.Nodes()[1].Listen.Etcd)
 			before, err := member.Do(t.Context(), clientv3.OpGet(key))
 			c.must(err)
-			c.flipInEtcd(1, "(?s)"+key+flip.header, flip.bit)
+			pattern := "(?s)" + key + flip.header
+			c.eventually("the database has the record", func() bool { return regexp.MustCompile(pattern).Match(c.databaseOf(member)) })
+			c.flipInEtcd(1, pattern, flip.bit)
 			c.setBudget("8", 80) // etcd answers from its memory for the latest write
 			after, err := member.Do(t.Context(), clientv3.OpGet(key))
 			if err != nil {

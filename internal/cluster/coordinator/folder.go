@@ -18,6 +18,7 @@ var attemptName = regexp.MustCompile(fmt.Sprintf("^[A-Z2-7]{%d}$", attemptLength
 
 // removeMemberFolders removes what members have left in dir, and nothing else. With "--dir /var/lib", dir is another program's.
 func removeMemberFolders(dir string) (err error) {
+	dropDatabases(dir)
 	entries, _ := os.ReadDir(dir) // what cannot be listed is left
 	for _, e := range entries {
 		path := filepath.Join(dir, e.Name())

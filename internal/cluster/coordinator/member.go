@@ -123,6 +123,10 @@ func startMember(c Config, name string, peers map[string][]url.URL, newGroup str
 	// etcd would describe each slow request, for a log that nobody keeps, just when it is short of CPU.
 	cfg.WarningApplyDuration, cfg.WarningUnaryRequestDuration = time.Minute, time.Minute
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(quietLogger(c.Log, m.failure))
+	db, err := prepareDatabase(c.Dir, name)
+	if err != nil {
+		c.Log.Info("etcd's database cannot be kept in memory, and has no checksums on the disk", "why", err)
+	}
 	started := make(chan error)
 	go func() {
 		e, err := embed.StartEtcd(cfg)
@@ -146,7 +150,7 @@ func startMember(c Config, name string, peers map[string][]url.URL, newGroup str
 	if c.Certs != nil {
 		dialWith(c.Certs, m.Server)
 	}
-	m.ports = openPorts(m.Server)
+	m.ports = openPorts(m.Server, db)
 	go m.probe()
 	if newGroup != "" && len(peers) == 1 {
 		m.electItself()

@@ -27,7 +27,7 @@ type ports struct {
 	guard                  *stopGuard
 }
 
-func openPorts(s *etcdserver.EtcdServer) ports {
+func openPorts(s *etcdserver.EtcdServer, db *database) ports {
 	guard := &stopGuard{server: s}
 	p := ports{
 		guard: guard,
@@ -35,7 +35,7 @@ func openPorts(s *etcdserver.EtcdServer) ports {
 			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
 			grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(1<<20), // or every request costs a ping
 			grpc.WaitForHandlers(true)),
-		peers: &http.Server{Handler: guard.wrap(etcdhttp.NewPeerHandler(s.Logger(), s)), ErrorLog: log.New(io.Discard, "", 0),
+		peers: &http.Server{Handler: guard.wrap(db.noteSnapshots(etcdhttp.NewPeerHandler(s.Logger(), s))), ErrorLog: log.New(io.Discard, "", 0),
 			ReadTimeout: 5 * time.Minute}, // etcd's own, which is enough for a snapshot
 		clientPipes: newPipes(0),
 		peerPipes:   newPipes(rafthttp.DefaultConnWriteTimeout), // a stream to a peer that has vanished must make way for its next
