@@ -51,7 +51,7 @@ func readDisk(cfg Config) (savedDisk, error) {
 		return d, fmt.Errorf("%s is not a file of rowlock's, and would be overwritten: give the node a folder of its own", path)
 	}
 	d.Disk = migrate.Named(d.Disk, cfg.clusterName())
-	d.Checkpoint = migrate.Keepers(d.Checkpoint)
+	d.Checkpoint = migrate.Keepers(d.Checkpoint, cfg.Single)
 	if !cfg.external() { // that etcd has the settings, and no folder starts it
 		d.Checkpoint = d.Packed()
 		for i := range d.Earlier {

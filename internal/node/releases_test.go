@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -13,7 +14,10 @@ import (
 
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/folder"
+	"rowlock/internal/node/api"
+	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 // A release is what testdata/releases/make.sh has stored of four nodes that an earlier commit ran, until they were killed.
@@ -55,12 +59,22 @@ func unpack(t *testing.T, name string) release {
 	return r
 }
 
+func (r release) run(nodes ...int) {
+	for _, i := range nodes {
+		r.nodes[i].run(append(r.flags, "--name", "n"+itoa(i))...)
+	}
+}
+
 // wantKept starts the nodes, and returns the next fence once they serve with the settings.
 func (r release) wantKept(above int64, budgets map[string]int) int64 {
 	r.Helper()
-	for i, p := range r.nodes {
-		p.run(append(r.flags, "--name", "n"+itoa(i))...)
-	}
+	r.run(everyNode(len(r.nodes))...)
+	return r.wantServed(above, budgets)
+}
+
+// wantServed is wantKept for nodes that run already. Both end them.
+func (r release) wantServed(above int64, budgets map[string]int) int64 {
+	r.Helper()
 	shards := r.nodes[0].awaitReady(len(r.nodes)).Shards
 	tables, err := r.admin.Tables(r.Context(), r.nodes[0].addr)
 	r.must(err)
@@ -112,6 +126,66 @@ func TestWhatAnEarlierReleaseStoredOpens(t *testing.T) {
 		r.flags = append(r.flags, "--etcd", etcd)
 		r.wantKept(r.fence, all)
 	})
+}
+
+// n3 had been dropped as a keeper, and that release's folders have no trace of it.
+func TestAnEarlierReleasesCopiesDoNotStartWithoutAKeeperThatTheyCannotName(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	r, copies := unpack(t, "e3ee674e-shrunk"), t.TempDir()
+	r.must(os.CopyFS(copies, os.DirFS(r.dir)))
+	first, advice := r.nodes[0], regexp.MustCompile(`finish the upgrade.*"rowlock (recover [\d.: ]+)"`)
+	r.run(0, 1, 2, 3)
+	before := first.await("it serves, or says what to type", func(s api.Status) bool { return s.Ready || advice.MatchString(s.Problem) })
+	if !before.Ready {
+		r.command(strings.Fields(advice.FindStringSubmatch(before.Problem)[1])...)
+	}
+	fence := r.wantServed(r.fence, map[string]int{"7": 70, "8": 80})
+
+	r.run(0, 1, 2, 3) // only the first start needs a word
+	after := first.await("n3 is a keeper again", func(s api.Status) bool { return s.Ready && len(s.Keepers.Nodes) == 4 && !s.Keepers.Changing() })
+	if after.Cluster != before.Cluster {
+		t.Errorf("the cluster %s became %s", before.Cluster, after.Cluster)
+	}
+	r.command("table", "--addr", first.addr, "9", "--budget", "90")
+	fence = max(fence, r.fenceAt(first.addr))
+	r.eventually("n3 has saved the setting", func() bool {
+		saved, _ := os.ReadFile(filepath.Join(r.nodes[3].dir, "node.json"))
+		return strings.Contains(string(saved), `"budget": 90`)
+	})
+	for _, p := range r.nodes {
+		p.kill()
+	}
+
+	for _, p := range r.nodes[:3] {
+		r.must(os.RemoveAll(p.dir))
+		r.must(os.Rename(filepath.Join(copies, filepath.Base(p.dir)), p.dir))
+		r.must(os.Truncate(p.log, 0))
+	}
+	r.run(0, 1, 2)
+	first.awaitComplaint("finish the upgrade")
+	r.run(3)
+	r.wantServed(fence, map[string]int{"7": 70, "8": 80, "9": 90})
+}
+
+func TestUpResumesAnEarlierReleasesClusterOfTwo(t *testing.T) {
+	t.Parallel()
+	cfg := local.Config{Dir: t.TempDir(), Nodes: 2, Shards: 1}
+	c := start(t, cfg)
+	c.setBudget("7", 70)
+	id, fence := c.status().Cluster, c.fenceAt(c.addr(0))
+	c.Stop()
+	for _, n := range c.Nodes() {
+		path := filepath.Join(n.Dir, "node.json")
+		saved, err := os.ReadFile(path)
+		c.must(err)
+		c.must(os.WriteFile(path, regexp.MustCompile(`@\d+|.*"crc32".*\n`).ReplaceAll(saved, nil), 0o600))
+	}
+	c = start(t, cfg)
+	tables, err := c.admin.Tables(t.Context(), c.addr(0))
+	if now, next := c.status().Cluster, c.fenceAt(c.addr(0)); err != nil || tables["7"].Budget != 70 || now != id || next <= fence {
+		t.Errorf("%s became %s, the fence %#x became %#x, and the settings are %v (%v)", id, now, fence, next, tables, err)
+	}
 }
 
 func TestAMistypedNameAtTheFirstStartDoesNotStayWithAnOldFolder(t *testing.T) {

@@ -152,7 +152,7 @@ func (c *Cluster) form(ctx context.Context) error {
 		err = c.found(ctx, true)
 	}
 	if err == nil {
-		err = unlessHopeless(ctx, c.WaitReady, c.firstProblem)
+		err = unlessHopeless(ctx, c.waitUpgraded, c.firstProblem)
 	}
 	if err == nil && !resumed && c.cfg.Etcd == "" {
 		err = c.until(ctx, c.keepersAreChosen)

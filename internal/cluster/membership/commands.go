@@ -109,6 +109,7 @@ func PlanRecovery(r Recovery, latest record.Checkpoint, states []State, maker st
 	next.Coordinators = record.Coordinators{Version: next.Coordinators.Version, Nodes: r.Coordinators}
 	next.Seating, next.Cluster.Expect = next.Seating.Naming(r.Coordinators), 0
 	next.Cluster.ZeroHour = 0 // or the hours would take a year to catch up with the epochs that it skips
+	next.Keepers.Partial = false
 	p.First, p.needed = next, r.Coordinators
 	p.startGroup(maker, parties)
 	return p, err

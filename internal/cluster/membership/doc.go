@@ -37,6 +37,7 @@
 //     processes that have voted, and know that their address still has a voter. Every coordinator has one in the new group, if need be a dead one.
 //     Every keeper that has not been given up is a party, absent or not, unless half of the list vouch: they are parties, and have caught up
 //     in this process. If a majority vouch, the rest of the Quorum may have empty folders. Beside an only keeper that does not vouch, no absent one may.
+//     So only a recovery starts from an earlier release's record that may not name them all (record.Keepers.Partial).
 //     A party accepts if its attempt is the same, it has nothing that the plan
 //     lacks, and it has promised less. It then stops granting leases, and saves its promise, as a majority of the keepers must.
 //     No member starts before the group's first record is saved. Its epochs begin at least record.EpochMargin above that record's.

@@ -84,6 +84,9 @@ func awaited(c record.Checkpoint, states []State) (nodes []record.Node) {
 	return slices.DeleteFunc(silent(nodes, states), func(n record.Node) bool { return slices.Contains(c.Keepers.GivenUp, n.Addr) })
 }
 
+// AwaitsUpgrade is in the problem of a cluster that lacks only an operator's word that its record's partial keepers will do.
+const AwaitsUpgrade = "waiting for an operator to finish the upgrade"
+
 // checkKeepers is the keepers' half of rule 7.
 func checkKeepers(c record.Checkpoint, states []State) error {
 	for _, list := range c.Keepers.Lists() {
@@ -106,6 +109,9 @@ func checkKeepers(c record.Checkpoint, states []State) error {
 		return fmt.Errorf("waiting for %s: a silent keeper may have a later record than those that answer, so start each, or %s",
 			describe(record.Union(silent(c.Keepers.All(), states), awaited(c, states))...), adviseRecovery(c, states))
 	}
+	if c.Keepers.Partial {
+		return fmt.Errorf("%s: %s", AwaitsUpgrade, adviseRecovery(c, states))
+	}
 	return nil
 }
 
@@ -125,6 +131,9 @@ func adviseRecovery(c record.Checkpoint, states []State) string {
 			"even one that these folders do not know of, may still run or ever start from its folder again."
 	} else if slices.ContainsFunc(c.Keepers.Lists(), func(list []record.Node) bool { return reliesOnEveryFolder(c, list, states) }) {
 		advice += " If even one folder in reach is an old copy, that can lose settings and lower fences."
+	}
+	if c.Keepers.Partial {
+		advice += " An earlier release wrote these folders, and they may not name every keeper, so first start every node that still has its folder."
 	}
 	condition := "To do so"
 	if len(away) > 0 {

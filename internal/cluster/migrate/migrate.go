@@ -3,9 +3,10 @@
 //	written by           node.json has                         its settings and epochs are
 //	before 0.1.0         a cluster's ID, and a roster          in a member of etcd that outlived its process (etcd.go)
 //	0.1.0, until keepers a checkpoint that names no keepers    in that checkpoint
+//	until c4073806       no absent keepers, an undated group   in that checkpoint
 //
 // Each node migrates its own folder, and the result is the same whatever the others have. The first start then needs
-// the keepers' quorum like any other, and takes the latest of what they have.
+// the keepers' quorum like any other, and takes the latest of what they have. If that may not name every keeper, it needs an operator too.
 package migrate
 
 import (
@@ -19,12 +20,16 @@ import (
 )
 
 // Keepers returns c with keepers, if it has none. A change was saved by a majority of the coordinators, so those are the keepers.
-func Keepers(c record.Checkpoint) record.Checkpoint {
+// It marks them as partial if c cannot name all that a full start should wait for. single says that the cluster is of one node.
+func Keepers(c record.Checkpoint, single bool) record.Checkpoint {
 	if list := c.Coordinators; len(c.Keepers.Nodes) == 0 {
 		if c.Keepers = record.FirstKeepers(list.Before()); list.Moving() {
 			c.Keepers = c.Keepers.Begin(list.Nodes)
 		}
 	}
+	const firstDrop = 2 // one version begins a change, and the next finishes it
+	mayHaveDropped, mayHaveSecond := c.Keepers.Version >= firstDrop, len(c.Keepers.All()) == 1 && !single
+	c.Keepers.Partial = c.Cluster.GroupIsUndated() && (mayHaveDropped || mayHaveSecond)
 	return c
 }
 

@@ -28,6 +28,11 @@ func (c Cluster) NameGroup(maker string, generation uint64, now int64) string {
 	return fmt.Sprintf("%s/%s-%d@%d", c.ID, maker, generation, now)
 }
 
+// GroupIsUndated reports whether a release from before NameGroup began c's group.
+func (c Cluster) GroupIsUndated() bool {
+	return c.Group != "" && Point{Group: c.Group}.groupBegan() == 0
+}
+
 func (p Point) groupBegan() int64 {
 	seconds, _ := strconv.ParseInt(p.Group[strings.LastIndex(p.Group, "@")+1:], 10, 64) // 0 if an earlier release named it
 	return seconds

@@ -20,6 +20,8 @@ type Keepers struct {
 	// Absent are those that were taken off the list, and have not been given up. No save counts them, but a full start waits for them:
 	// this record may be an old copy, and they may have returned since. The second node of two, which is never on the list, is absent too.
 	Absent []Node `json:"absent,omitempty"`
+	// Partial means that some may be absent, whom the release that wrote this record did not list. Only a recovery starts from it.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // FirstKeepers returns a list of these nodes, or of as many of the first as a list may have.

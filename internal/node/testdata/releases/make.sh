@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
-# Makes the stored folders of an earlier commit, for TestWhatAnEarlierReleaseStoredOpens: make.sh BINARY OUT.zip [external]
+# Makes the stored folders of an earlier commit, for TestWhatAnEarlierReleaseStoredOpens: make.sh BINARY OUT.zip [external | shrunk]
 # The zip has four nodes' folders, a backup, and the last fence of table 0. With "external" it needs etcd and etcdctl, and has that etcd's keys too.
+# With "shrunk" the last node is stopped first, for long enough to be dropped as a keeper.
 set -euo pipefail
-rowlock=$(realpath "$1") out=$(realpath -m "$2") external=${3:-}
+rowlock=$(realpath "$1") out=$(realpath -m "$2") mode=${3:-}
+external=${mode#shrunk}
 cd "$(mktemp -d)"
 addr() { echo 127.0.0.1:$((21100 + 10 * $1)); }
 ready() { until "$rowlock" status --addr "$(addr 0)" 2>&1 | grep ': ready$' >/dev/null; do sleep .5; done; sleep 3; }
@@ -27,6 +29,7 @@ start
 ((!named)) || "$rowlock" init "$(addr 0)" "$(addr 1)" "$(addr 2)" --shards 4 --expect 4
 ready
 for _ in 1 2; do crash; start; ready; done # each skips epochs
+if [ "$mode" = shrunk ]; then kill "${nodes[3]}"; wait "${nodes[3]}"; unset 'nodes[3]'; sleep 70; fi
 "$rowlock" table --addr "$(addr 0)" 7 --name accounts --budget 70
 "$rowlock" backup --addr "$(addr 0)" backup.json
 echo 'lock 0 1' | "$rowlock" shell --addr "$(addr 0)" | grep -oP 'fence \K\d+' >fence
