@@ -1,6 +1,6 @@
 # A flipped bit in one member of etcd spread to every folder
 
-Ids: none (found later). State: fixed for what the checksum covers. [The rest is open](a-flipped-bit-outside-a-records-checksum-splits-etcd.md).
+Ids: none (found later). State: fixed for what the checksum covers. [The rest has its own file](a-flipped-bit-outside-a-records-checksum-splits-etcd.md).
 
 **Found by** a model-run check from outside.
 

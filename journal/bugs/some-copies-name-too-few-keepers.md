@@ -1,6 +1,6 @@
 # Some old folders name too few keepers, and start alone
 
-Ids: none (found later). State: open in part.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -13,18 +13,25 @@ That folder must not be empty, or one old folder would still be enough for a los
 
 **Cost.** If the coordinator of two nodes restarts while the other is away or has lost its folder, it waits for that node or for `rowlock recover`, which keeps the id. A second node with `--scratch` is not waited for.
 
-**Why earlier releases' copies cannot be mended.** Take two histories in which seven nodes of such a release are stopped in turn, so that the last three folders name only one another.
+**Earlier releases' copies.** Take two histories in which seven nodes of such a release are stopped in turn, so that the last three folders name only one another.
 In the first, four nodes have gone for good, and the three are upgraded. In the second, all seven are upgraded and save a setting, and the three return on copies from before the upgrade, out of reach of the rest.
-The three have the same folders, and get the same messages. So either they start in the second history, or no upgrade starts by itself.
+The three have the same folders, and get the same messages. So either they start in the second history, or that upgrade does not start by itself.
+That was first taken to show that there is no fix. A second model pointed out that saved settings rank above a start without an operator.
 
-To make every upgrade wait for an operator would not help. The nodes could name nobody to wait for, so the operator would only be stating that the folders are not old copies, which [the guarantees](../../docs/guarantees.md#there-is-one-cluster) assume already.
-The same holds for a copy that such a release wrote in a cluster of two. Both are the case that [every folder which the copies name is old](copies-do-not-wait-for-a-keeper-that-had-left.md).
+**Their fix.** A node marks the keepers as *partial* when it reads a folder that cannot name them all. Only `rowlock recover` starts from such a record, and `rowlock status` gives the command, and says to start every node first.
+If a node with a later record turns up meanwhile, the others take that and start by themselves. `rowlock up` gives the command itself, since it sees every folder.
 
-**A second model's reading.** The two histories are indeed alike to the three nodes, so no rule can start in the first and wait in the second. But that shows only that one of two promises must give way, and the higher one was chosen:
-saved settings and rising fences rank above a start without an operator. If the first start from an earlier release's folders waited for a command, the second history would lose nothing by itself, and the wait would give the other four time to call.
-The objection that an operator would only repeat an assumption holds for every `recover --stopped` too. So it is shown that no *automatic* start is safe, and not that no fix is possible.
-The limit stands only as a case of every named folder being old, which reads "the keepers" as those that the copies name. The wait would cost one command at each upgrade, and has not been tried.
+| the folder | its first start |
+| --- | --- |
+| is from de84848f or later, whose raft groups have a time in their names | needs no command |
+| is earlier, and a change of its keepers has been finished | waits. The folder does not say whether the change dropped any |
+| is earlier, and has one keeper, without `--single` | waits. It does not say whether there were other nodes |
+| is any other | needs no command. It names every node that had counted for a save |
 
-**Test.** `TestACopyFromAClusterOfTwoWaitsForTheSecondNode` in `internal/node`, and `TestTheOnlyKeeperOfTwoNodesWaitsForTheOthersFolder` in `internal/cluster/membership`.
+**Its cost.** One command at such an upgrade. Like any recovery, it skips 10,000 epochs, and makes the present coordinators the preferred ones.
+An operator who gives it while a good folder is away loses what only that has. No start waits for [a node that became a keeper only later](copies-do-not-wait-for-a-keeper-that-had-left.md), as the owners do in an upgrade from a release without keepers.
 
-**Still open.** Copies that an earlier release wrote, since that reading leaves a fix to try. They have no marked test.
+**Test.** `TestACopyFromAClusterOfTwoWaitsForTheSecondNode`, `TestAnEarlierReleasesCopiesDoNotStartWithoutAKeeperThatTheyCannotName` and `TestUpResumesAnEarlierReleasesClusterOfTwo` in `internal/node`,
+`TestTheOnlyKeeperOfTwoNodesWaitsForTheOthersFolder` in `internal/cluster/membership`, and `TestOnlyARecordThatCannotNameEveryKeeperIsPartial` in `internal/cluster/migrate`.
+
+Both cases were run again, once each, with copies that e3ee674e's binary wrote. de84848f lost the setting and lowered the fence in both. With the fix both waited, and kept both once the other nodes had started. So did copies from c4073806 and de84848f.
