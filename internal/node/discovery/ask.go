@@ -46,7 +46,6 @@ func (g *Greeter) ask(ctx context.Context, addrs []string, greeting api.Greeting
 }
 
 func (g *Greeter) askWithin(ctx context.Context, within time.Duration, addrs []string, greeting api.Greeting) iter.Seq[Answer] {
-	greeting.Name, greeting.Addr = g.Cluster, g.Self.Addr
 	return func(yield func(Answer) bool) {
 		addrs, began := slices.Compact(slices.Sorted(slices.Values(addrs))), time.Now()
 		answers := make(chan Answer, len(addrs))
@@ -55,7 +54,7 @@ func (g *Greeter) askWithin(ctx context.Context, within time.Duration, addrs []s
 		}
 		for len(addrs) > 0 {
 			limit := within
-			if g.silent.hasAll(addrs) && g.HasQuorum != nil && g.HasQuorum() {
+			if g.expectsNoAnswer(addrs) {
 				limit = silentAgainAfter
 			}
 			a, err := receive(ctx, answers, began.Add(limit))
@@ -75,13 +74,21 @@ func (g *Greeter) askWithin(ctx context.Context, within time.Duration, addrs []s
 	}
 }
 
+func (g *Greeter) expectsNoAnswer(addrs []string) bool {
+	return g.silent.hasAll(addrs) && g.HasQuorum != nil && g.HasQuorum()
+}
+
 func (g *Greeter) greet(ctx context.Context, within time.Duration, addr string, greeting api.Greeting) Answer {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	a := Answer{Addr: addr}
 	if addr == g.Self.Addr {
 		a.Hello, a.Err = g.Hello(ctx, api.Greeting{Founding: greeting.Founding})
-	} else if a.Hello, a.Err = g.Peers.Hello(ctx, addr, greeting); a.Err == nil {
+	} else {
+		greeting.Name, greeting.Addr = g.Cluster, g.Self.Addr
+		a.Hello, a.Err = g.Peers.Hello(ctx, addr, greeting)
+	}
+	if a.Err == nil {
 		g.silent.remove(addr)
 	}
 	return a

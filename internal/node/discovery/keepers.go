@@ -83,14 +83,16 @@ func (g *Greeter) Poll(ctx context.Context, nodes []record.Node, enough func([]m
 	return states
 }
 
+// The pauses between polls grow from a fast disk's sync to a slow one's.
+const fastSync, slowSync = 2 * time.Millisecond, 100 * time.Millisecond
+
 // AwaitSaved returns nil once nothing up to the checkpoint's revision and epoch can be lost with one bad disk. The node must have joined its group.
 func (g *Greeter) AwaitSaved(ctx context.Context, c record.Checkpoint) error {
 	if g.External() {
 		return nil // that etcd has disks of its own
 	}
 	saved := func(states []membership.State) bool { return membership.Saved(c, states) }
-	// The first pause is a fast disk's sync, and the longest a slow one's.
-	for pause := 2 * time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
+	for pause := fastSync; ; pause = min(2*pause, slowSync) {
 		if cluster, m := g.Map(); m != nil && cluster.Group == c.Cluster.Group {
 			if c.Keepers = m.Keepers; saved(g.pollTogether(ctx, c.Keepers, saved)) {
 				return nil
@@ -109,12 +111,30 @@ func (g *Greeter) pollTogether(ctx context.Context, k record.Keepers, enough fun
 	poll := g.polls.DoChan("", func() (any, error) {
 		ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		time.AfterFunc(2*greetWithin, cancel) // to cancel as the poll ends would close the connection to each keeper that was not needed
-		return g.Poll(ctx, k.All(), enough), nil
+		return g.pollPastSilent(ctx, k.All(), enough), nil
 	})
 	select {
 	case result := <-poll:
 		return result.Val.([]membership.State)
 	case <-ctx.Done():
 		return nil
+	}
+}
+
+// pollPastSilent is Poll, but uses the time in which that would wait for the silent to ask the others again.
+func (g *Greeter) pollPastSilent(ctx context.Context, nodes []record.Node, enough func([]membership.State) bool) []membership.State {
+	isSilent := func(n record.Node) bool { return g.expectsNoAnswer([]string{n.Addr}) }
+	began, within := time.Now(), time.Duration(0)
+	for _, n := range nodes {
+		if isSilent(n) { // until it answers this
+			within = silentAgainAfter
+			go g.greet(ctx, abandonAfter, n.Addr, api.Greeting{Has: new(record.Checkpoint)})
+		}
+	}
+	for pause := fastSync; ; pause *= 2 {
+		states := g.Poll(ctx, slices.DeleteFunc(slices.Clone(nodes), isSilent), enough)
+		if enough(states) || time.Since(began) >= within || clock.Sleep(ctx, pause) != nil {
+			return states
+		}
 	}
 }
