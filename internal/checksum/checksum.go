@@ -2,6 +2,8 @@
 package checksum
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -10,7 +12,7 @@ import (
 
 // A checksum is an object's first field, and covers the object as it would be without that line. So it stays plain JSON,
 // and one that has no such line, as those of earlier releases, is read as it is.
-var line = regexp.MustCompile(`^\{\n  "crc32": "([0-9a-f]{8})",`)
+var line = regexp.MustCompile(`^\s*\{\s*"crc32":\s*"([0-9a-f]{8})",`)
 
 func of(name string, object []byte) string {
 	return fmt.Sprintf("%08x", crc32.Update(crc32.ChecksumIEEE([]byte(name)), crc32.IEEETable, object))
@@ -31,8 +33,17 @@ func Verify(name string, data []byte) ([]byte, error) {
 		return data, nil
 	}
 	object := append([]byte("{"), data[len(found[0]):]...)
-	if of(name, object) != string(found[1]) {
+	if sum := string(found[1]); of(name, object) != sum && of(name, asInAFile(object)) != sum {
 		return nil, errors.New("it does not match the checksum on its second line")
 	}
 	return object, nil
+}
+
+// asInAFile gives an object the white space that files are written with. A backup's line ends, above all, can change on its way.
+func asInAFile(object []byte) []byte {
+	var file bytes.Buffer
+	if json.Indent(&file, bytes.TrimRight(object, " \t\r\n"), "", "  ") != nil {
+		return object
+	}
+	return append(file.Bytes(), '\n')
 }

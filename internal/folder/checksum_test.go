@@ -3,6 +3,7 @@ package folder
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -26,5 +27,21 @@ func TestNoFlippedBitChangesWhatACheckedFileSays(t *testing.T) {
 			t.Fatalf("%s reads as %v", data, got)
 		}
 		data[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+func TestAFileIsCheckedThoughItsWhiteSpaceHasChanged(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	data, _ := MarshalChecked(map[string]any{"epoch": 203, "tables": map[string]any{"7": []int{}}})
+	for _, change := range [][]string{{"\n", "\r\n"}, {"  ", "\t"}, {"\n", "", " ", ""}} {
+		for _, epoch := range []string{"203,", "103,"} {
+			text := strings.NewReplacer(append(change, "203,", epoch)...).Replace(string(data))
+			if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := Read(path, new(any)); (err == nil) != (epoch == "203,") {
+				t.Errorf("%q: got %v", text, err)
+			}
+		}
 	}
 }

@@ -25,7 +25,7 @@ First calls that waited for up to 0.5 s for free keys have been [traced and fixe
 Two tests [lost a lease in one run](../stalls-in-tests-that-allow-no-abort.md#stalls-under-the-race-detector) under the race detector.
 
 **Leads from model-run readings, not reproduced.** A connection's cached layout could miss that `search_path` now leads to a partitioned table.
-An `Attach` that is cut short by `Close` may say `ErrAborted` of a whole transaction, and one that meets a full owner says `ErrLimit` after it has aborted the earlier client. A backup whose line ends were changed is read without its checksum.
+An `Attach` that is cut short by `Close` may say `ErrAborted` of a whole transaction, and one that meets a full owner says `ErrLimit` after it has aborted the earlier client.
 
 **In CI at cdfc2c1b, under the race detector and beside six other lanes.** `TestASilentClientLosesJustTheLocksThatAHolderWaitsFor` once granted a newcomer the lock of a silent client. By the code, a newcomer's wait counts once its own client has been quiet for a moment. 200 more runs without the detector passed.
 `TestATransactionMayHaveOnlySoManyCallsWaiting` once lost its lease as 65,536 calls returned together, in the process that is also its node. Neither is traced. Both are unchanged, and their lane now runs by itself.
