@@ -68,3 +68,5 @@ A second model read the changes that have a verdict here, and ran four of them.
 | Two heavy tests of `clustertest` run alone, and `TestCallersThatWaitForLocksAreNoOverload` prepares its holder. A test of RESUME expects waits to stay. | The first three have **easier conditions.** The last is as strict. |
 | The test of a prepared transaction's remains signals both nodes before it waits for either. Once the first kill took 0.9 s, so the shard was promoted and rightly lost nothing. | As strict. |
 | `TestNoMemberOfEtcdAnswersFromARecordWhoseHeaderIsDamaged` waited for the record to reach the database's file, which it no longer does. It now asks the member whether its database has it, and flips it in every file of etcd's. It skips outside Linux. | As strict on Linux: both of its cases still fail without the fix. |
+| `TestSilentKeepersGetNoChangeOfASettingRefused` was expected to fail, and now passes. It judges speed, so it has become a benchmark with the same steps. `TestASaveWaitsForSilentKeepersOnlyIfItNeedsThem` checks its cause in simulated time. | Not yet checked by another. |
+| `TestAMoveDoesNotTakeAnotherToTheSameNodeForItsOwn` expects the advice to name another node, which fixed coordinators now take. | Not yet checked by another. |

@@ -127,8 +127,8 @@ If FROM is dead, a full start still waits for it. Start it, or name it with --st
 	adminCommand(cmd, time.Minute, func(ctx context.Context, t target, args []string) error {
 		list, err := t.MoveCoordinator(ctx, t.addr, api.MoveCoordinator{From: args[0], To: args[1], Stopped: stopped})
 		if err != nil && ctx.Err() != nil {
-			return fmt.Errorf(`the move has not finished, and may yet take effect: look at "rowlock status", and mend %s. `+
-				`Unless the coordinators are fixed, you may name another node instead (%w)`, args[1], err)
+			return fmt.Errorf(`the move has not finished, and may yet take effect: look at "rowlock status", and mend %s, `+
+				`or name another node instead (%w)`, args[1], err)
 		} else if err != nil {
 			return err
 		} else if t.json {

@@ -227,15 +227,37 @@ func TestAMoveDoesNotTakeAnotherToTheSameNodeForItsOwn(t *testing.T) {
 	for _, from := range []string{"n0", c.addr(0)} { // the same move, asked for again, waits
 		localtest.WantMistake(t, "move-coordinator --timeout 300ms --addr "+c.addr(1)+" "+from+" "+c.addr(3), "deadline exceeded")
 	}
-	localtest.WantMistake(t, "move-coordinator --timeout 300ms --addr "+c.addr(1)+" n0 "+c.addr(3), "Unless the coordinators are fixed")
+	localtest.WantMistake(t, "move-coordinator --timeout 300ms --addr "+c.addr(1)+" n0 "+c.addr(3), "or name another node instead")
 	localtest.WantMistake(t, "move-coordinator --addr "+c.addr(1)+" n2 "+c.addr(3), "reach all its ports")
 }
 
 func TestAFixedSeatWhoseMoveCannotFinishCanGoToAnotherNode(t *testing.T) {
-	suite.KnownIssue(t)
+	suite.Long(t)
+	t.Parallel()
 	c := moveToAStalledNode(t, 5)
 	_, err := c.admin.MoveCoordinator(t.Context(), c.addr(1), api.MoveCoordinator{From: "n0", To: c.addr(4)})
 	c.must(err)
+}
+
+func TestAFixedSeatsMoveThatIsTakenBackDoesNotSeemToSucceed(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 4, Coordinators: 3, Shards: 4})
+	c.awaitEven()
+	c.stallDisk(c.Nodes()[3].Dir)
+	first := make(chan error, 1)
+	go func() {
+		_, err := c.admin.MoveCoordinator(t.Context(), c.addr(1), api.MoveCoordinator{From: "n0", To: c.addr(3)})
+		first <- err
+	}()
+	c.eventually("the move has begun", func() bool { return c.hello(c.addr(1)).Disk.Coordinators.Moving() })
+	list, err := c.admin.MoveCoordinator(t.Context(), c.addr(1), api.MoveCoordinator{From: "n3", To: c.addr(0)})
+	if c.must(err); !list.Has(c.addr(0)) || list.Has(c.addr(3)) {
+		t.Errorf("the coordinators are %v", list.Nodes)
+	}
+	if <-first == nil {
+		t.Error("the move to n3 has succeeded too")
+	}
 }
 
 // moveFromASilentCoordinator begins to move n0, whose machine has lost its power, to n3. It returns once n3 votes.

@@ -132,6 +132,28 @@ func TestAFullStartDoesNotWaitAtAKeepersFormerAddress(t *testing.T) {
 	moved.run(flags...).awaitReady(5)
 }
 
+// Until n4 returns, all is as if its folder had been moved.
+func TestCopiesWaitForAKeeperWhoseFolderWasCopiedToAnotherAddress(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 3})
+	c.awaitKeepers(0, "n0 n1 n2 n3 n4")
+	c.term(4)
+	dir, twin := c.TempDir(), c.newProcess()
+	flags := []string{"--cluster", c.ClusterName(), "--name", "n5", "--capacity", "0", "--dir", dir}
+	c.must(os.CopyFS(dir, os.DirFS(c.Nodes()[4].Dir)))
+	twin.run(flags...)
+	c.eventually("n0's folder has the new keeper", func() bool {
+		k := c.hello(c.addr(0)).Disk.Keepers
+		return k.Has(twin.addr) && !k.Changing()
+	})
+	last := c.copyDisk(3)
+	goBack := []func(){c.copyDisk(0), c.copyDisk(1), c.copyDisk(2), func() { last(); twin.run(flags...) }}
+	twin.kill()
+	c.start(4)
+	c.wantCopiesToWait(goBack, "n4 ("+c.addr(4)+")")
+}
+
 func TestAnOnlyCoordinatorThatReturnsEmptyStartsBesideKeepersThatHaveKeptRunning(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Nodes: 3, Coordinators: 1, Shards: 3})
@@ -222,22 +244,24 @@ func TestANodeMakesOnlyAFewChangesOfSettingsAtOnce(t *testing.T) {
 	}
 }
 
-func TestSilentKeepersGetNoChangeOfASettingRefused(t *testing.T) {
-	suite.KnownIssueByTiming(t)
-	c := start(t, local.Config{Nodes: 5, Coordinators: 3, Shards: 1})
+// It fails if any change is refused, as it is once it has waited 6 s for its turn.
+func BenchmarkSettingsBesideSilentKeepers(b *testing.B) {
+	c := start(b, local.Config{Nodes: 5, Coordinators: 3, Shards: 1})
 	c.awaitKeepers(0, "n0 n1 n2 n3 n4")
 	c.must(c.Signal(3, syscall.SIGSTOP))
 	c.must(c.Signal(4, syscall.SIGSTOP))
 	defer c.kill(3, 4)
-	var script sync.WaitGroup
-	for table := range 200 {
-		script.Go(func() {
-			if _, err := c.admin.SetTable(t.Context(), c.addr(0), api.TableChange{Table: itoa(table), Budget: new(70)}); err != nil {
-				t.Errorf("table %d: %v", table, err)
-			}
-		})
+	for budget := 70; b.Loop(); budget++ {
+		var script sync.WaitGroup
+		for table := range 200 {
+			script.Go(func() {
+				if _, err := c.admin.SetTable(b.Context(), c.addr(0), api.TableChange{Table: itoa(table), Budget: &budget}); err != nil {
+					b.Errorf("table %d: %v", table, err)
+				}
+			})
+		}
+		script.Wait()
 	}
-	script.Wait()
 }
 
 func TestAClusterThatShrinksNodeByNodeStillStartsAfterAFullStop(t *testing.T) {

@@ -13,8 +13,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | --- | --- |
 |  | [A full owner lists no release behind a silent standby](a-full-owner-lists-no-release.md) |
 |  | [A flipped bit outside a record's checksum splits etcd, on macOS](a-flipped-bit-outside-a-records-checksum-splits-etcd.md) |
-|  | [A fixed seat's move cannot be taken back](a-fixed-seats-move-cannot-be-taken-back.md) |
-|  | [Silent keepers slow changes of settings](silent-keepers-slow-changes-of-settings.md) |
 |  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
@@ -119,6 +117,9 @@ These are fixed.
 |  | [The libraries stayed at a cut-off node behind a balancer](the-libraries-stayed-at-a-cut-off-node-behind-a-balancer.md) |
 |  | [Closing a client made `prepare` and `Attach` answer wrongly](close-made-prepare-and-attach-answer-wrongly.md) |
 |  | [TypeScript's background release of prepared locks had gaps](typescripts-background-release-has-gaps.md) |
+|  | [A backup with other line ends was read without its checksum](a-backup-with-other-line-ends-was-not-checked.md) |
+|  | [A fixed seat's move could not be taken back](a-fixed-seats-move-cannot-be-taken-back.md) |
+|  | [Silent keepers slowed changes of settings](silent-keepers-slow-changes-of-settings.md) |
 |  | [Two inits at once could found a cluster that never served](two-inits-can-leave-two-nodes-waiting.md) |
 |  | [Many changes of settings at once made a hand-over take ten seconds](changes-of-settings-crowded-out-moves.md) |
 |  | [A node that was half a second late made `rowlock recover` fail](a-late-node-failed-a-recovery.md) |

@@ -38,7 +38,8 @@ func (st *Steward) NextSeats(c record.Checkpoint, members []record.Member, state
 	case !list.Moving():
 		return ch.next()
 	}
-	hasNoNewcomer := list.Move.To == record.Node{} || c.Seating.Auto && record.Among(ch.lost, list.Move.To.Addr)
+	mayReplace := c.Seating.Auto || c.Seating.Relieves(list.Move.To.Addr)
+	hasNoNewcomer := list.Move.To == record.Node{} || mayReplace && record.Among(ch.lost, list.Move.To.Addr)
 	if hasNoNewcomer && moveIsSaved(c, states) {
 		return list.Finish()
 	}

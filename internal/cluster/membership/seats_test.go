@@ -116,6 +116,24 @@ func TestAStewardEndsAMoveOnlyOnceItIsSaved(t *testing.T) {
 	}
 }
 
+func TestAStewardGivesUpAFixedSeatsNewcomerOnlyForAnOperator(t *testing.T) {
+	for relieved, want := range map[string]bool{"a": false, "a d": true} {
+		var st Steward
+		c, members, states := seatsView("vvv/nN", "")
+		c.Seating.Auto, c.Seating.Relieved = false, strings.Fields(relieved)
+		c.Coordinators, _ = c.Coordinators.Begin("a", states[3].Node)
+		for i := range states {
+			states[i].Disk.Coordinators = c.Coordinators
+		}
+		if !st.NextSeats(c, members, states, 0).Moving() {
+			t.Errorf("with %s relieved, the newcomer gets no time to vote", relieved)
+		}
+		if ended := !st.NextSeats(c, members, states, time.Hour).Moving(); ended != want {
+			t.Errorf("with %s relieved, the move has ended: %v", relieved, ended)
+		}
+	}
+}
+
 func TestKeepersSpreadOutOverZonesThatComeLater(t *testing.T) {
 	c, members, states := seatsView("vvv/"+strings.Repeat("n", 42), "")
 	c.Keepers.Nodes = c.Keepers.Nodes[:record.MaxKeepers]

@@ -37,6 +37,8 @@ func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator, re
 		_, present, members, err := readSeats(ctx, readMap)
 		if err != nil {
 			return record.Coordinators{}, err
+		} else if present.Seating.Relieves(to.Addr) {
+			return record.Coordinators{}, api.Invalid(fmt.Errorf("a later command has named another node in the place of %s", to.Name))
 		}
 		list := present.Coordinators
 		if !list.Moving() && list.Has(to.Addr) && (!list.Has(from.Addr) || membership.SettledSeats(present, members).Has(from.Addr)) {
@@ -83,6 +85,11 @@ func prefer(ctx context.Context, word string, to record.Node, readMap MapReader)
 // checkMove refuses a preference that no steward would carry out. The word may mean a named node that has lost its seat already.
 func checkMove(c record.Checkpoint, members []record.Member, word string, to record.Node) (from record.Node, _ error) {
 	list, known := c.Coordinators, record.Union(c.Coordinators.Before(), c.Seating.Named)
+	newcomer := list.Move.To
+	mayRedirect := !c.Seating.Auto && newcomer != record.Node{} && !list.Has(to.Addr)
+	if mayRedirect {
+		known = record.Union(known, list.Nodes)
+	}
 	known = slices.DeleteFunc(known, func(n record.Node) bool { return n.Addr == to.Addr })
 	i, err := record.Named(known, word)
 	if i >= 0 {
@@ -91,9 +98,13 @@ func checkMove(c record.Checkpoint, members []record.Member, word string, to rec
 	isMember := func(addr string) bool {
 		return slices.ContainsFunc(members, func(m record.Member) bool { return m.Addr == addr })
 	}
+	isQueued := c.Seating.Names(to.Addr) && !c.Seating.Relieves(newcomer.Addr) // of two moves at once, a steward may swap the targets
 	switch {
 	case err != nil:
 		return from, err
+	case mayRedirect && i >= 0 && (from.Addr == newcomer.Addr || from.Addr == list.Move.From.Addr && !isQueued):
+		from = newcomer // which has the seat, though it may never vote
+		_, err = list.Finish().Begin(from.Addr, to)
 	case c.Seating.Relieves(from.Addr) && c.Seating.Names(to.Addr):
 		return from, nil // it has been asked for before
 	case !c.Seating.Auto || i < 0 || c.Seating.Relieves(list.Move.From.Addr):
@@ -175,7 +186,7 @@ func (c Commands) silentKeepers(ctx context.Context, m *placement.Map, words []s
 		case err != nil:
 			return nil, api.Invalid(err)
 		case i < 0:
-			return nil, api.Invalid(fmt.Errorf(`%s is not a keeper: "rowlock status" lists them`, word))
+			return nil, api.Invalid(fmt.Errorf(`%s is not a keeper, or has been given up already: "rowlock status" lists the keepers`, word))
 		case m.Coordinators.Has(keepers[i].Addr):
 			return nil, api.Invalid(fmt.Errorf(`%s is a coordinator: replace it with "rowlock move-coordinator" first`, word))
 		default:
