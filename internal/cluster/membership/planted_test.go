@@ -75,7 +75,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"half of four seats start", "quorum.go", "return len(left) <= mayOmit(list)", "return len(left) <= mayOmit(list) || len(list.Nodes) == 4 && len(left) <= 2", "TestAPlanLeavesOutNoTwoOnTheWayBetweenThreeSeatsAndFive"},
 		{"a new seat votes before it is saved", "decide.go", "\thasMove := ", "if list.Move.From.Addr == \"\" {\nreturn true\n}\nhasMove := ", "TestANewcomerWaitsUntilTheKeepersHaveSavedTheMove"},
 		{"an only coordinator is joined by others", "../record/coordinators.go", "case len(c.Nodes) == 1:", "case len(c.Nodes) == 1 && m.From != Node{}:", "TestWhichMoveAStewardBegins"},
-		{"a move waits for a dead newcomer", "seats.go", "c.Seating.Auto && record.Among(ch.lost, list.Move.To.Addr)", "false", "losses: not healed"},
+		{"a move waits for a dead newcomer", "seats.go", "mayReplace && record.Among(ch.lost, list.Move.To.Addr)", "mayReplace && false", "losses: not healed"},
 		{"a member outlives its quorum", "decide.go", "superseded || quorumIsDead(self, states)", "superseded", "not healed"},
 		{"a higher generation outranks a finished move", "disk.go", " || d.MissedMove(c)):", "):", "former: not given way"},
 		{"an outranked member goes on", "state.go", "s.Ending = Outranked", "", "TestAMemberStopsOnceItHearsOfAMoveThatItsGroupMissed"},
