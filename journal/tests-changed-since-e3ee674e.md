@@ -70,3 +70,4 @@ A second model read the changes that have a verdict here, and ran four of them.
 | `TestNoMemberOfEtcdAnswersFromARecordWhoseHeaderIsDamaged` waited for the record to reach the database's file, which it no longer does. It now asks the member whether its database has it, and flips it in every file of etcd's. It skips outside Linux. | As strict on Linux: both of its cases still fail without the fix. |
 | `TestSilentKeepersGetNoChangeOfASettingRefused` was expected to fail, and now passes. It judges speed, so it has become a benchmark with the same steps. `TestASaveWaitsForSilentKeepersOnlyIfItNeedsThem` checks its cause in simulated time. | Not yet checked by another. |
 | `TestAMoveDoesNotTakeAnotherToTheSameNodeForItsOwn` expects the advice to name another node, which fixed coordinators now take. | Not yet checked by another. |
+| `TestTheOthersStartBesideACoordinatorWhoseDiskIsReadOnly` repeats the `mount` that sets its fault up. At de84848f that found the disk busy in 2 runs of 60, for up to 31 ms after its node had ended. No check of the product has changed. | Not yet checked by another. |

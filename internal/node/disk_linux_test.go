@@ -95,9 +95,13 @@ func startWithASmallDisk(t *testing.T) (c cluster, seen string, remount func(opt
 		return argv
 	}})
 	return c, seen, func(options string) {
-		if out, err := exec.Command(enter[0], slices.Concat(enter[1:], []string{"mount", "-o", "remount,bind," + options, disk})...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
+		c.eventually("the disk is remounted", func() bool { // it can stay busy for some milliseconds after its node has ended
+			out, err := exec.Command(enter[0], slices.Concat(enter[1:], []string{"mount", "-o", "remount,bind," + options, disk})...).CombinedOutput()
+			if err != nil {
+				t.Logf("%v: %s", err, out)
+			}
+			return err == nil
+		})
 	}
 }
 
