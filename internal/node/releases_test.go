@@ -111,21 +111,28 @@ func TestWhatAnEarlierReleaseStoredOpens(t *testing.T) {
 			r.wantKept(r.fence, map[string]int{"7": 70})
 		})
 	}
-	t.Run("3df8beb/external", func(t *testing.T) {
-		t.Parallel()
-		r, etcd := unpack(t, "3df8beb-external"), etcdtest.Start(t)
-		var dump struct{ Kvs []struct{ Key, Value []byte } }
-		_, err := folder.Read(filepath.Join(r.dir, "etcd.json"), &dump)
-		r.must(err)
-		var puts []clientv3.Op
-		for _, kv := range dump.Kvs {
-			puts = append(puts, clientv3.OpPut(string(kv.Key), r.moved.Replace(string(kv.Value))))
-		}
-		_, err = etcdtest.Store(t, etcd).Do(t.Context(), puts...)
-		r.must(err)
-		r.flags = append(r.flags, "--etcd", etcd)
-		r.wantKept(r.fence, all)
-	})
+	for name, emptied := range map[string]bool{"external": false, "external, with empty folders": true} {
+		t.Run("3df8beb/"+name, func(t *testing.T) {
+			t.Parallel()
+			r, etcd := unpack(t, "3df8beb-external"), etcdtest.Start(t)
+			var dump struct{ Kvs []struct{ Key, Value []byte } }
+			_, err := folder.Read(filepath.Join(r.dir, "etcd.json"), &dump)
+			r.must(err)
+			var puts []clientv3.Op
+			for _, kv := range dump.Kvs {
+				puts = append(puts, clientv3.OpPut(string(kv.Key), r.moved.Replace(string(kv.Value))))
+			}
+			_, err = etcdtest.Store(t, etcd).Do(t.Context(), puts...)
+			r.must(err)
+			for _, p := range r.nodes {
+				if emptied {
+					p.dir = t.TempDir()
+				}
+			}
+			r.flags = append(r.flags, "--etcd", etcd)
+			r.wantKept(r.fence, all)
+		})
+	}
 }
 
 // n3 had been dropped as a keeper, and that release's folders have no trace of it.

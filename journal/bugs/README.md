@@ -97,6 +97,9 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [An external etcd of 3df8beb was not upgraded by nodes with empty folders](an-old-external-etcd-needed-a-folder.md) |
+|  | [`certs ca --next` ruined a bundle that had no last newline](the-next-ca-ruined-a-bundle.md) |
+|  | [A retry's timeout blamed a holder that had gone](a-retry-blamed-a-holder-that-had-gone.md) |
 |  | [A line end in a cluster's name founded a cluster that never served](a-line-end-in-a-clusters-name-founded-a-dead-cluster.md) |
 |  | [A CRL in `ca.crt` stopped every member of etcd](a-crl-in-the-bundle-stopped-etcd.md) |
 |  | [A node took up a certificate without server auth](a-node-took-up-a-certificate-without-server-auth.md) |

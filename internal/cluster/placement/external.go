@@ -66,6 +66,7 @@ const oldRenewalWithin = 1500 * time.Millisecond
 var errOldNodesRun = errors.New("nodes of a release before 0.1.0 still serve this cluster, and speak another version of the protocol: stop every one of them first")
 
 // MigrateExternal brings the record of the cluster with that ID up to date, if an earlier release founded it in an external etcd.
+// A node whose folder is empty gives only the name and its slash, which stand for whichever cluster from before 0.1.0 is there.
 // It changes nothing in any other etcd. The settings and the shards' records have kept their form, so epochs go on from where they were.
 func MigrateExternal(ctx context.Context, s *store.Store, id string) error {
 	resp, err := s.Do(ctx, clientv3.OpGet(clusterKey))
@@ -75,6 +76,8 @@ func MigrateExternal(ctx context.Context, s *store.Store, id string) error {
 	old := found(resp, 0)[0]
 	switch c, damage := decode(old, clusterRecord{}, nil); {
 	case damage != nil: // ReadCluster says what is wrong
+	case c.Group == "" && c.ID != "" && c.ID == c.Name() && strings.HasSuffix(id, "/"):
+		return MigrateExternal(ctx, s, id+c.ID)
 	case c.Group == "" && strings.HasSuffix(id, "/"+c.ID):
 		c.ID, c.Group, c.Expect = id, id, 0
 		return rename(ctx, s, c.Cluster, resp.Header.Revision)

@@ -239,11 +239,15 @@ func (h *Holder) refuse(c *Call, r *route, err error) {
 	h.fail(c, err)
 }
 
-func (h *Holder) finish(c *Call, err error) {
-	t := c.txn
+func (c *Call) detachRequests() {
 	for q := range c.requests.all {
 		q.detach()
 	}
+}
+
+func (h *Holder) finish(c *Call, err error) {
+	t := c.txn
+	c.detachRequests()
 	c.place.leave()
 	c.txn, c.Err, t.lastActive = nil, err, h.now
 	if err == nil {

@@ -12,9 +12,6 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 	if c.txn == nil || c.state == cancelling {
 		return
 	}
-	if c.awaited != nil {
-		c.StoppedBy = c.Blocker
-	}
 	if c.state != asking || !c.keepsLateGrant() || !c.hasAllOut() {
 		h.fail(c, ErrWithdrawn)
 		return

@@ -186,21 +186,24 @@ func (h *Holder) endAwait(t *Txn) {
 	for _, c := range t.locking.snapshot() {
 		if c.txn == t && c.state == awaiting {
 			h.stopAwaiting(c)
+			c.detachRequests()
 			h.begin(c)
 		}
 	}
 }
 
+// stopAwaiting leaves c only its UNDO, whose answer says whether the obstacle was still there.
 func (h *Holder) stopAwaiting(c *Call) {
 	if c.state != awaiting {
 		return
 	}
-	if p := c.awaited; p != nil && p.request != nil {
+	p := c.awaited
+	isOut := p != nil && p.request != nil
+	if isOut {
 		h.forget(p.request)
-		h.sendUndo(c, p.branch, undo{first: c.number, last: c.number, scope: oneTable, table: p.ask.table})
 	}
-	for q := range c.requests.all {
-		q.detach()
+	if c.detachRequests(); isOut {
+		h.sendUndo(c, p.branch, undo{first: c.number, last: c.number, scope: oneTable, table: p.ask.table})
 	}
 	c.awaited, c.absent = nil, nil
 }

@@ -49,6 +49,9 @@ func (a Authority) Create() error {
 	if err != nil {
 		return err
 	}
+	if len(bundle) > 0 && bundle[len(bundle)-1] != '\n' {
+		bundle = append(bundle, '\n')
+	}
 	return write(a.Dir, file{BundleFile, append(bundle, cert...), 0o644}, file{authorityFile, append(cert, key...), 0o600})
 }
 

@@ -1,6 +1,9 @@
 package certs
 
 import (
+	"bytes"
+	"encoding/pem"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,5 +29,19 @@ func TestANewCAOutlivesAPowerCut(t *testing.T) {
 	}
 	if len(files) == 0 || slices.Index(synced, ca.Dir) != len(synced)-1 {
 		t.Errorf("the folder was not synced last: %v", synced)
+	}
+}
+
+func TestTheNextCAJoinsABundleThatLacksItsLastNewline(t *testing.T) {
+	ca := Authority{t.TempDir()}
+	path, first := filepath.Join(ca.Dir, BundleFile), ca.Create()
+	bundle, err := os.ReadFile(path)
+	if err := errors.Join(first, err, os.WriteFile(path, bytes.TrimSpace(bundle), 0o600), ca.Create()); err != nil {
+		t.Fatal(err)
+	}
+	bundle, _ = os.ReadFile(path)
+	_, rest := pem.Decode(bundle)
+	if second, _ := pem.Decode(rest); second == nil {
+		t.Errorf("the bundle has no two certificates:\n%s", bundle)
 	}
 }
