@@ -25,7 +25,7 @@ The same table holds for two calls, if the `LockAll` would fill the limit by its
 
 A true answer ranks higher, so it waits. It reserves nothing meanwhile, and so holds up nobody. No cycle is hidden: the calls that it waits for are its own transaction's, and it leaves its shadows.
 
-**The wait reaches somewhat further than this argument.** The first count is not exact. A call also waits if it fits in every order, but only by a range in the weaker writing mode, by the key of a call that began after the `LockAll`, or by a sharing range.
+**The wait reaches somewhat further than this argument.** The first count is not exact. A call also waits if it fits in every order, but only by a range in the weaker writing mode, by the key of a call that began after the `LockAll`, or by another open call's sharing range.
 And where an open call asks for a sharing range, one that will not fit may learn that only when the `LockAll` has ended. Otherwise a call that does not fit even without the others' sharing keys is refused at once.
 
 ## The other options

@@ -2,7 +2,7 @@
 
 - **Problem.** [Several rules promised less than those of ae9974d2](bugs/some-rules-were-weakened-without-a-proof.md), and nothing showed that they had to.
 - **Options.** Restore each, or show that it cannot stand beside a higher promise. Order ranks above speed.
-- **Choice.** Rule 22.1 is restored, and rules 4.6 and 10.3 in part, each by deleting code. Rules 2.7 and 11.4 give way. Rules 4.10 and 22.2 stay open.
+- **Choice.** Rule 22.1 is restored, and rules 4.6 and 10.3 in part, each by deleting code. Rules 2.7 and 11.4 give way. Rule 4.10 stays open, and [parts of rules 4.6 and 22.2](#crowds-deadlines-and-backlogs).
 - **Deciding number.** Overloaded keys are busy for 90% of simulated time, where the test required 96%.
 - **Status.** It stands. [A second reading](#a-second-models-reading) found more of rules 4.6 and 10.3 open, and [later attempts](#later-attempts) restored the latter.
 
@@ -57,9 +57,31 @@ All figures are from model-run simulations.
 | rule | what was tried | outcome |
 | --- | --- | --- |
 | 10.3 | Only ranges that were asked for are barred, and after 16 passes. | [Restored.](bugs/a-settlement-waits-for-a-range-outside-its-own.md) |
-| 4.6 | [A call reserved all its keys unless it had come through a tail, or was behind one that had.](figures/reserving-beside-a-crowd.patch) | The eleven tests of hot keys, piles and order in `lab/sim/world` passed. No other test was run to its end, so it is left out. It is the next thing to try. |
+| 4.6 | [A call reserved all its keys unless it had come through a tail, or was behind one that had.](figures/reserving-beside-a-crowd.patch) | The eleven tests of hot keys, piles and order in `lab/sim/world` passed. Two others [failed when they were run](#crowds-deadlines-and-backlogs). |
 | 22.2 | Holders had no backlog, so none yielded to a shard that was back. | Not kept. All who had come in 3 s left in 2 ms, and the bystanders' p99.9 in `TestAPileTakesOnlyWhatItsHeirHasToSpare` rose from about 5 ms to 46 and 61. That fails a fault test, but is no proof. |
 | 12.5 | A mirrored call did not wait for a failover while its client was in touch with no node. | Not kept. The calls still had not returned after 2 s, which was not traced. Nor could it help paused clients. |
+
+## Crowds, deadlines and backlogs
+
+These figures are from model-run simulations too.
+
+**Rule 4.6 has its exception only in a crowded queue again,** and not in all of a crowded table. The figure is the p99 of those who want no hot key in `TestKeysThatAreWantedTooOftenFromFarAwaySeldomStandIdle`, which allows 109 ms.
+
+| a call reserves all its keys unless | p99 |
+| --- | --- |
+| it came through a tail, or is behind one that did (the draft above) | 548 ms |
+| over 30 calls are in the queues for its keys, or ahead of it at others | 165 ms |
+| that has been so since its queue was last empty, or it meets such a queue | passes; **kept** |
+| the same, but the first in such a queue reserves all | 115 ms |
+
+The wrong guess was that a queue's length at one moment would do. The cost is three look-ups for each key of a call that is parked in a table where over 32 wait.
+The last row is what ae9974d2 promised, so that much stays open: `TestTheFirstInACrowdedQueueReservesAllItsKeys`.
+
+**Rule 22.2: nobody yields to a shard that is back.** A holder in its backlog that hears of a waiter now leaves at once, where it yielded. The others keep their pace, so the tests of piles pass.
+`TestNobodyYieldsToAShardThatIsBack` shows it. New calls still pass the backlog of a long outage, which stays open: `TestNoNewCallPassesTheBacklogOfALongOutage`.
+
+**Rule 4.10.** A call lost its turn only if its deadline was nearer than four hand-overs, with no time to spare. `TestAHotKeyGoesToCallersThatHaveTimeToUseIt` passed.
+But at a stalling owner 728 grants came too late beside 1,048 in time, where the test allows one in 200. It was not kept, and would only have narrowed the exception.
 
 ## Why rules 17.8 to 17.10 give way
 

@@ -19,3 +19,8 @@ Then the hotspot took over at most 64 such holders, each for as long as its deep
 **Test.** `TestAJamAmongAFewKeysSparesTheRestIfSomeBeginWithAnotherKey` in `lab/sim/world/jam_test.go`.
 
 **Still open.** If half of the jam's members have also used another table, the bystanders' p99 goes from 2.9 to 116 ms: `TestAJamAmongAFewKeysSparesTheRestIfSomeBeginInAnotherTable`. Nor is the last sentence of rule 4.4, on which the fix rests, among [the approved changes](../the-contract-audited.md).
+
+**Attempts at that,** in model-run simulations. Holders were kept outside whatever other tables they had used. The marked test then passed, but four others of `jam_test.go` failed.
+Across several tables, 1,000 callers completed no transaction a second where fewer completed 13,817, and a convoy's p99 stayed at 15 s. No owner can tell that such a holder holds nobody up in another shard.
+
+To keep no holder outside, which would strike that sentence, took the bystanders' p99 from 2.9 ms to 26 ms in the case that is fixed, and left 54 ms in the open one. Neither was kept.

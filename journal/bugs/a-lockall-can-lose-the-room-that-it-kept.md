@@ -1,6 +1,6 @@
 # A LockAll can lose the room that it kept, and leave its range
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: open in part.
 
 **Found by** a model-run reading of the fixes for [false refusals](../undecided-calls.md).
 
@@ -12,7 +12,13 @@ Ids: none (found later). State: open.
 **Cause.** The first is new. Such a call used to be refused before it coarsened, falsely, and with no need of a rollback. That was worse, so the fix stays.
 In the second, the new owner [does not believe the limit that the call carries](a-lockall-that-has-waited-can-pass-a-limit-and-keep-its-range.md). Under a budget of 1 it is given none, since that also stands for room for a second range.
 
-**Attempts,** all on paper. To wait until it is decided never ends, since a rollback can come at any time. To coarsen that table first helps only if there is just one such table, and breaks the fixed order of parts.
+**Fix, for the first way in one table.** A part that only the second count has admitted coarsens before the others (`phase` in `internal/core/holder/part.go`). If it is refused, there is no range yet.
+
+**Cost.** One more round trip for such a call. It also waits in another order than other calls that coarsen, so two of them can deadlock, as rule 2.6 allows.
+
+**Still open.** With two such tables, one range is final while the other can be refused. That was run with the fix, and no order helps. The second way is untouched.
+
+**Other options,** on paper. To wait until it is decided never ends, since a rollback can come at any time. To hold the rollback back would let a later call rely on a range that it then takes away.
 To believe any limit would let a faulty client build a holding whose steps stop its shard. A full fix is to reserve all replacements, and then commit them together.
 
-**Test.** `TestALockAllThatFittedOnlyByAKeyThatIsRolledBackLeavesNoRange` in `lab/sim/world` is marked.
+**Tests.** `TestALockAllThatFittedOnlyByAKeyThatIsRolledBackLeavesNoRange` in `lab/sim/world`. `TestALockAllThatFittedInTwoTablesOnlyByKeysThatAreRolledBackLeavesNoRange` is marked as expected to fail.

@@ -17,7 +17,10 @@ Nothing has changed for a move or a failover.
 
 **Attempts.** The waits in tails and outside gates were kept too. `TestABreakInAFloodLosesNothing`, in which 5,000 waiters reconnect at once, then had 4 to 18 calls fail with `ErrUnavailable` in each of nine model-run variations, against none before and none with the fix as it stands. Why was not traced.
 
-For a move, two ways were only weighed. To carry the waits would bring back [the copies that made false victims](../silent-clients.md), unless they had no edges, and does nothing for a failover. To grant nothing until every client has resumed would stop the shard for up to a second for one paused client.
+For a move, clients held their first calls back for 0.3 s after they had found the next owner, so that holders' repeats came first. The marked test passed in a model-run simulation.
+But every move then delays every new transaction by that much, a client that is slower is still passed, and nothing orders two holders or two first calls. `TestAKillTakesNoLongerThoughItsShardMoves` and `TestALongWaitHoldsUpNobodyOnItsOtherKeysJustAfterAMove` failed, so it was not kept.
+
+Two other ways were only weighed. To carry the waits would bring back [the copies that made false victims](../silent-clients.md), unless they had no edges, and does nothing for a failover. To grant nothing until every client has resumed would stop the shard for up to a second for one paused client.
 
 **Tests.** `TestAnUpgradeKeepsItsPlaceThroughABreakOfItsConnection` in `lab/sim/world`, and `TestResumeKeepsLocksAndWaitsUntilTheyAreUndone` in `internal/core/owner`, which replaces a test that required the withdrawal.
 `TestAnUpgradeKeepsItsPlaceThroughAMove` is marked as expected to fail.

@@ -8,17 +8,17 @@ Ids: none (found later). State: open.
 
 **Cause.** Each was changed to fit the third core, and nothing shows that it had to be.
 
-**Attempts.** Rules 10.3 and 22.1 are restored, rule 4.6 is in part, and rule 11.4 gives way. Rule 12.5 has since become weaker than at e3ee674e.
+**Attempts.** Rules 10.3 and 22.1 are restored, rules 4.6 and 22.2 are in part, and rule 11.4 gives way. Rule 12.5 has since become weaker than at e3ee674e.
 [The decision](../weakened-rules-of-the-queues.md) has the attempts at rules 4.6, 4.10, 12.5 and 22.2, and arguments for most of rules 17.8 to 17.10.
 
 **Tests.** These are marked as expected to fail.
 
 | rule | test |
 | --- | --- |
-| 4.6 | `TestACallReservesAllItsKeysBesideACrowdAtAnotherKey` in `internal/core/locktable` |
+| 4.6 | `TestTheFirstInACrowdedQueueReservesAllItsKeys` in `internal/core/locktable` |
 | 4.10 | `TestACallNearItsDeadlineKeepsItsTurn`, likewise |
 | 12.5 | `TestACycleEndsInTimeThoughAllItsClientsAreCutOffFromEveryNode` in `lab/sim/world` |
-| 22.2 | `TestNobodyYieldsToAShardThatIsBack`, likewise |
+| 22.2 | `TestNoNewCallPassesTheBacklogOfALongOutage`, likewise |
 
 Rules 17.2, 17.9 and 27.2 were weakened again after e3ee674e. [Part of that is now restored or argued](../pauses-at-a-change-of-owners.md), but not two cases at a planned move. A second model did not accept the argument for rule 17.2's exception in a wait for an absent shard, so all of that is open too.
 Its marked test is `TestAClientMayPauseLongAfterItsCallBeganToWaitForAnAbsentShard` in `internal/core/owner`, and that of rule 27.2 is `TestAMoveHidesNoCycleThroughAPausedPreparedMember`.

@@ -1,6 +1,6 @@
 # Some steps still grow with one transaction, and stop its shard or client meanwhile
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: open in part.
 
 **Found by** benchmarks and reading, while the third core was built.
 
@@ -13,6 +13,25 @@ a replacement that absorbs some of the keys that are held in two modes, a rollba
 
 **Cause.** These steps do not go in slices.
 
+**Fix, for two of them.** A call with over 250,000 exact keys in one table and shard gets `ErrLimit`, at the frame that passes that number (rule 11.3). The documents have always said to keep calls to a few thousand keys under a raised limit.
+And the count near the limit goes by records, where it put every key into a map. For 200,000 keys it did 2,202,650 units of work, and now does under 100,000.
+
+These are single timings of a million text keys in `internal/core/held`, on busy cores.
+
+| step | before | now |
+| --- | --- | --- |
+| one call that upgrades them all, if they came in no order | 3.6 s | refused; 65,536 keys take 0.13 s |
+| a range that absorbs half of such a call | 0.24 s | there is no such call |
+| the count, of one sharing mode | 1 s | under 1 ms |
+| the count, if each is held in two sharing modes | 1.3 to 1.5 s | about the same |
+| a range over half of those, at the limit | 0.4 to 1.6 s | the same |
+| a replacement over half of those | 0.7 to 3 s | the same |
+| a rollback to before that | 0.2 to 0.6 s | the same |
+
+**Cost.** Calls that were quick are refused too, such as a million integers in an empty table under a budget that large. So is one that would have passed such a budget, and coarsened.
+
+**Still open.** The table's last four rows, the steps of the first paragraph, and a grant of up to 250,000 keys, which is bounded but no short step. A cap on the limits would bound those rows, but refuse programs that follow the documents.
+
 **Attempts.** The slices of a range that absorbs were weighed for the other steps. They work because what a transaction holds is the same after each slice.
 A grant, a replacement and a rollback change that, and a waiter or a promoted standby must see all of the change or none. They need records that are built or dropped out of sight, and then switched in one step.
 
@@ -22,4 +41,5 @@ That was not built. It would help only the marked test's empty table, since a gr
 A client with 50,000 holders in a shard does 350,026 units of work when their connection breaks, in `Holder.shut`. [The slices of `RESUME`](a-client-resumes-all-of-a-shards-transactions-in-one-step.md) do not carry over:
 between two of them, a branch that has not been taken back would still stand in the lines of a session that has ended.
 
-**Test.** `TestTheGrantOfAHugeCallIsAShortStep` and `TestABreakUnderManyTransactionsIsAShortStep` in `lab/sim` are marked. `BenchmarkLongestStep` in `internal/core/held`, `BenchmarkManyWaitsOfOneTransaction` in `internal/core/locktable` and `BenchmarkACallAfterThousandsOfRangesAtOnce` in `lab/sim/world` time some of the others.
+**Tests.** `TestACallOfTooManyExactKeysIsRefusedAsSoonAsItHasThem` in `internal/core/owner`, and `TestLargeCountAtTheExactLimitLooksAtFewKeys` in `internal/core/held`, whose naive model also checks the count.
+`TestTheGrantOfAHugeCallIsAShortStep` and `TestABreakUnderManyTransactionsIsAShortStep` in `lab/sim` are marked. The first gives the store a larger call than an owner now lets through. `BenchmarkLongestStep` in `internal/core/held`, `BenchmarkManyWaitsOfOneTransaction` in `internal/core/locktable` and `BenchmarkACallAfterThousandsOfRangesAtOnce` in `lab/sim/world` time some of the others.

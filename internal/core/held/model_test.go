@@ -451,6 +451,7 @@ func (m *model) check(*rapid.T) {
 		}
 		for _, h := range x.branch.Holdings() {
 			m.checkInspection(h, x.naive[h.Table.ID])
+			m.checkSharingEntries(h)
 		}
 	}
 	checkStore(m.t, m.store, branches, charged)
@@ -472,4 +473,29 @@ func (m *model) checkInspection(h *Holding, n naive) {
 	for _, k := range h.Sample(nil) {
 		must(m.t, n.has(func(i item) bool { return i.form == Keys && i.span.Lo == k }), "%v is sampled", k)
 	}
+}
+
+func (m *model) checkSharingEntries(h *Holding) {
+	claim := Claim{Mode: shared, Keys: m.keys()}
+	o := omission{
+		cover: pick(m, nil, cover{{pick(m, exclusive, keyspace.NoKeyUpdate), []keyspace.Range{boundsOf(m.keys())}}}),
+		cut:   pick(m, cut{}, absorbingCut(pick(m, shared, keyspace.KeyShare), boundsOf(m.keys()), pick[uint64](m, 0, 2, 5))),
+	}
+	keys, ranges := map[keyspace.Key]bool{}, 0
+	for _, k := range claim.Keys {
+		if !o.cover.absorbs(shared, only(k)) {
+			keys[k] = true
+		}
+	}
+	for l := range h.Locks {
+		switch {
+		case l.Mode.Writes() || o.cover.absorbs(l.Mode, l.Keys) || l.Call >= o.cut.first && o.cut.cover.absorbs(l.Mode, l.Keys):
+		case l.Form == Keys:
+			keys[l.Keys.Lo] = true
+		default:
+			ranges++
+		}
+	}
+	got := h.sharingEntries([]Claim{claim}, o)
+	must(m.t, got == len(keys)+2*ranges, "%d keys and %d ranges count as %d sharing entries", len(keys), ranges, got)
 }

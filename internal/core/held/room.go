@@ -64,12 +64,12 @@ func (s *Store) planRoom(h *Holding, a *Ask, p *Plan) (fits bool) {
 		}
 		p.adds, p.folded, fits = emptied(p.adds), emptied(p.folded), p.Retained >= 0
 	default:
-		fits = p.tally.keys == h.tally.keys && p.tally.ranges == h.tally.ranges && (len(p.adds) == 0 || h.sharingEntries(p.adds, nil) == h.sharingEntries(nil, nil))
+		fits = p.tally.keys == h.tally.keys && p.tally.ranges == h.tally.ranges && (len(p.adds) == 0 || h.sharingEntries(p.adds, omission{}) == h.sharingEntries(nil, omission{}))
 	}
 	if !fits {
 		p.Status, p.Limit = OverLimit, limits.exact()
 		if len(a.Claims) == 1 && a.Claims[0].Form == Explicit {
-			p.Inside = h.sharingEntries(nil, nil) - h.sharingEntries(nil, cover{{keyspace.Exclusive, []keyspace.Range{a.Claims[0].Range}}})
+			p.Inside = h.sharingEntries(nil, omission{}) - h.sharingEntries(nil, omission{cover: cover{{keyspace.Exclusive, []keyspace.Range{a.Claims[0].Range}}}})
 		}
 	}
 	return fits
@@ -90,10 +90,14 @@ func (h *Holding) roomLeft(a *Ask, adds []Claim, limits Limits) int {
 	if left-most > limits.exact()/16 {
 		return left - most
 	}
-	if most = h.sharingEntries(adds, nil); most <= left {
+	if most = h.sharingEntries(adds, omission{}); most <= left {
 		return left - most
 	}
-	return min(left-h.sharingEntries(adds, h.sureCover(a)), 0) // it is sure for this count alone, so it admits no later guess
+	absorbed := omission{cover: h.sureCover(a)}
+	if i := slices.IndexFunc(adds, func(c Claim) bool { return c.Form == Explicit }); i >= 0 {
+		absorbed.cut = absorbingCut(adds[i].Mode, adds[i].Range, a.Savepoint)
+	}
+	return min(left-h.sharingEntries(adds, absorbed), 0) // it is sure for this count alone, so it admits no later guess
 }
 
 // sureCover returns the least that a coarsening will cover. An exclusive range could absorb the keys that bound one in the weaker mode.
@@ -118,28 +122,4 @@ func (h *Holding) sureCover(a *Ask) cover {
 // writes reports whether h, or a call that a counts, has anything in a mode.
 func (h *Holding) writes(a *Ask, m keyspace.Mode) bool {
 	return modeSet(a.Writing).has(m.Index()) || h.tally.recorded[m.Index()]+h.tally.ranges[m.Index()] > 0
-}
-
-// sharingEntries counts what h or some claims have in a sharing mode, outside a cover.
-func (h *Holding) sharingEntries(claims []Claim, outside cover) (n int) {
-	keys := map[keyspace.Key]struct{}{}
-	add := func(mode keyspace.Mode, list *keyList) {
-		for i := 0; !mode.Writes() && i < list.len(); i++ {
-			if k := list.at(i); !outside.absorbs(mode, only(k)) {
-				keys[k] = struct{}{}
-			}
-		}
-	}
-	h.each(sharingModes, func(r *record) bool {
-		if r.form == Keys {
-			add(r.mode, &r.keys)
-		} else if !outside.absorbs(r.mode, r.span) {
-			n += 2
-		}
-		return true
-	})
-	for _, c := range claims {
-		add(c.Mode, &keyList{keys: c.Keys})
-	}
-	return n + len(keys)
 }

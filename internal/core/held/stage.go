@@ -94,6 +94,14 @@ func (s *Store) Stage(h *Holding, a *Ask, mode keyspace.Mode, keys []keyspace.Ke
 	return Fits, 0
 }
 
+// ExactKeys returns how many keys a has, which leaves out those that Stage has folded or found held.
+func (a *Ask) ExactKeys() (n int) {
+	for i := range a.Claims {
+		n += len(a.Claims[i].Keys)
+	}
+	return n
+}
+
 // addFrame keeps the keys that h cannot rely on. It can forget the rest: whatever took them away would withdraw the call first.
 func (s *Store) addFrame(h *Holding, a *Ask, frame Claim) {
 	at := len(a.Claims) - 1

@@ -26,6 +26,7 @@ type fit struct {
 	limit      int       // the highest that its owners have given it
 	within     wire.Room // NONE_LEFT if its count has been refused
 	mayFit     bool      // though it has
+	unsure     bool      // it has been counted, and fits for now, but perhaps by a later call's key that can be rolled back
 	mustAbsorb bool      // it is a range, and may fit only in place of entries that are held
 }
 

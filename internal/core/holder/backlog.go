@@ -19,7 +19,8 @@ import (
 //     and a queue there ends. But they pass the backlog of a long outage, which gets only what they leave.
 //  3. Holders have a backlog of their own, which they join only while the shard is away. They pass every gate, so a thousand at once
 //     would jam the table. But they go faster, since the locks that they hold make everyone's calls meet.
-//  4. For a holder there, the shard is still away. So it yields if it holds anyone up, and one that may not yield does not stay.
+//  4. A holder there counts as stuck, and so hears if it holds anyone up. It then leaves at once if the shard is back, and otherwise yields.
+//     One that may not yield does not stay.
 //  5. A branch that has done nothing but join a backlog is dormant. No new session or owner concerns it, so none costs a visit to each.
 const (
 	// A replay gathers speed for so long, since its first calls find a cold owner, and no strain has shown that yet.
@@ -191,11 +192,24 @@ func (h *Holder) replay(b *backlog, speedup float64, sharing int) {
 			return
 		}
 		reach -= gap
-		br.awaken()
-		h.queueUp(br)
-		h.report(br.txn)
+		h.leaveBacklog(br)
 	}
 	*b = backlog{}
+}
+
+func (h *Holder) leaveBacklog(br *branch) {
+	br.awaken()
+	h.queueUp(br)
+	h.report(br.txn)
+}
+
+// skipBacklog is rule 4, for a call whose transaction holds someone up.
+func (h *Holder) skipBacklog(c *Call) {
+	if q := h.absentAt(c); q != nil && q.branch.isHolderInBacklog() && q.branch.route.answers(h.now) {
+		br := q.branch
+		h.leaveBacklog(br)
+		h.spendCredit(br.route.link)
+	}
 }
 
 // longestGapTo keeps a few calls, far apart, from waiting for nothing. Retries of work from before the outage can be minutes apart.

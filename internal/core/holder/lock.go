@@ -166,7 +166,7 @@ func (h *Holder) nextRound(c *Call) {
 			manner = wire.Manner_TRY
 		}
 		for i := range c.parts {
-			if p := &c.parts[i]; p.isIdle() && p.coarsens == next.coarsens {
+			if p := &c.parts[i]; p.isIdle() && p.phase() == next.phase() {
 				h.ask(c, p, manner)
 			}
 		}

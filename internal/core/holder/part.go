@@ -17,7 +17,7 @@ type part struct {
 	branch   *branch
 	state    partState
 	request  *request // nil while it is idle or held
-	coarsens bool     // so it is asked for after all the others: a coarsened range cannot be given back
+	coarsens bool     // see phase
 	picked   []uint32
 }
 
@@ -40,10 +40,29 @@ const (
 
 func (p *part) isIdle() bool { return p.state <= shadowed }
 
-// before is the order in which every call waits, so that calls never deadlock over their parts alone.
+// A phase is the parts that a call asks for together. A coarsened range cannot be given back, so what may yet be refused comes before it.
+type phase uint8
+
+const (
+	exactParts phase = iota
+	unsureRanges
+	sureRanges
+)
+
+func (p *part) phase() phase {
+	switch {
+	case !p.coarsens:
+		return exactParts
+	case p.ask.unsure:
+		return unsureRanges
+	}
+	return sureRanges
+}
+
+// before is the order in which every call waits, so that calls that do not coarsen never deadlock over their parts alone.
 func (p *part) before(o *part) bool {
-	if p.coarsens != o.coarsens {
-		return o.coarsens
+	if p.phase() != o.phase() {
+		return p.phase() < o.phase()
 	}
 	return cmp.Or(cmp.Compare(p.ask.table, o.ask.table), p.shard-o.shard) < 0
 }
@@ -99,6 +118,9 @@ func (h *Holder) describeLock(m *wire.Request, q *request) {
 		m.Total, m.Room = uint32(p.ask.total), p.ask.within
 	} else if r := q.recount; r != nil && !r.table.IsSharded() && r.question == inAnyOrder {
 		m.Total, m.Room, m.Writing = uint32(r.total), wire.Room_COUNT, r.writing
+		if f.isRange() && len(f.packed) > 0 {
+			m.Shape = wire.Shape_RANGE
+		}
 	}
 	if c.keepsRoom {
 		m.KeptLimit = uint32(p.ask.limit)

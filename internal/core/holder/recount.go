@@ -297,8 +297,16 @@ func (n *count) sharingKeys(p *part) (frames []frame) {
 	return frames
 }
 
+// countsASharingRange reports whether the count may leave out what the counter will absorb. If that fails, the others fit as they did before.
+func (r *recount) countsASharingRange() bool {
+	return r.question == inAnyOrder && r.calls == 1 && r.counter.askIn(r.table).shape == wire.Shape_RANGE && !r.counter.frames[0].mode.Writes()
+}
+
 func (h *Holder) peek(r *recount) {
 	all, y := Call{packing: packing{frames: r.union.frames}}, r.txn.tallies[r.table]
+	if y == nil && r.countsASharingRange() {
+		all.frames = append(all.frames, r.counter.frames[0])
+	}
 	if y == nil && len(all.frames) == 0 {
 		all.frames = []frame{{shard: r.table.Shard(len(h.routes)), mode: keyspace.Shared}}
 	}
@@ -364,7 +372,7 @@ func (h *Holder) endCount(r *recount) {
 		r.mostCalls = min(2*r.mostCalls, wire.MaxWaiting)
 		for _, c := range calls {
 			a := c.askIn(r.table)
-			a.basis, a.total = counted, n.totalFor(a)
+			a.basis, a.total, a.unsure = counted, n.totalFor(a), n.question == atBest
 			c.uncounted--
 		}
 		for _, c := range calls {

@@ -96,6 +96,9 @@ func (h *Holder) wantedBy(reply *wire.Reply) {
 	if br == nil || reply.Call == 0 {
 		return
 	}
+	if c := t.openCall(reply.Call); c != nil {
+		h.skipBacklog(c)
+	}
 	if h.report(t); t.progress.call == reply.Call {
 		h.yield(br, deadlock.WaitOf(reply.Blocker.GetWait()))
 	}

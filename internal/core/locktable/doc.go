@@ -26,7 +26,7 @@
 //  2. A call is granted when no other transaction holds anything in conflict with its need, and no reservation that binds it is
 //     in conflict with it either.
 //  3. A waiting call reserves its need, and that binds later calls. Earlier and later go by when the calls began, so a call that
-//     spans shards keeps its place in all of them. A newcomer that joins a crowded table reserves only the keys that have stopped it (stops.go).
+//     spans shards keeps its place in all of them. A newcomer that joins a crowded queue reserves only the keys that have stopped it (stops.go).
 //     Any call for a few keys that comes to a long or crowded queue waits in its tail, and reserves nothing until it is at the front.
 //  4. Holders go first, since others may be waiting for what they hold. Their calls are bound only by replacements
 //     and by overdue calls, but a replacement itself keeps its turn. While a holder's call for exact keys is parked on

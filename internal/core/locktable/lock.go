@@ -56,7 +56,8 @@ const (
 	WouldCoarsen
 	Refused // Result.Why says why
 	TooManyWaits
-	QueueFull // see held.Limits.MaxQueue
+	TooManyKeys // see wire.MaxExactKeys
+	QueueFull   // see held.Limits.MaxQueue
 )
 
 // A Result is the answer to a request. Its slices are good until the next step.
@@ -94,13 +95,13 @@ func (r *Request) valid() bool {
 	if r.Room == wire.Room_COUNT && r.Manner != wire.Manner_PEEK {
 		return false
 	}
-	oneFrame := r.Frame == 0 && !r.More
+	oneFrame, endsCount := r.Frame == 0 && !r.More, r.Room == wire.Room_COUNT && !r.More
 	switch r.Shape {
 	case wire.Shape_KEYS:
 		return keyspace.Ascending(r.Keys) && (oneFrame || len(r.Keys) > 0)
 	case wire.Shape_RANGE:
 		// A sharded table has its keys in no order, so a range must be all of them.
-		return oneFrame && len(r.Keys) == 2 && !r.Keys[1].Less(r.Keys[0]) && (!r.Table.IsSharded() || r.span() == keyspace.AllKeys)
+		return (oneFrame || endsCount) && len(r.Keys) == 2 && !r.Keys[1].Less(r.Keys[0]) && (!r.Table.IsSharded() || r.span() == keyspace.AllKeys)
 	case wire.Shape_PICK:
 		return oneFrame && r.Limit >= 0 && r.Manner != wire.Manner_SHADOW && r.Manner != wire.Manner_AWAIT
 	}
@@ -246,10 +247,16 @@ func (s *Shard) stage(w *Wait, r *Request, res *Result) (whole bool) {
 	if !s.admit(w, res) {
 		return false
 	}
-	if status, limit := s.store.Stage(w.Holding, &w.ask, r.Mode, r.Keys); status != held.Fits {
+	if r.Shape == wire.Shape_RANGE { // it ends a count, which is answered in this step
+		w.ask.Claims = append(w.ask.Claims, held.Claim{Form: held.Explicit, Mode: r.Mode, Range: r.span()})
+	} else if status, limit := s.store.Stage(w.Holding, &w.ask, r.Mode, r.Keys); status != held.Fits {
 		if res.refuse(status, limit); status == held.OverLimit {
 			res.Pending = w.Holding.PendingRanges(&w.ask)
 		}
+		return false
+	}
+	if w.Manner != wire.Manner_PEEK && w.ask.ExactKeys() > wire.MaxExactKeys { // a PEEK can be for many small calls
+		res.Outcome, res.Limit = TooManyKeys, wire.MaxExactKeys
 		return false
 	}
 	if w.frames++; r.More {

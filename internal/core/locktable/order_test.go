@@ -76,12 +76,8 @@ func TestRangesThatShareNoKeyStarveNobody(t *testing.T) {
 
 func TestInACrowdACallReservesOnlyWhatStopsItAndStillGetsThrough(t *testing.T) {
 	r, keys := newRig(t, 10, 1<<30, Bounds{}), keysEvery(2, 0, 6)
-	r.open(Granted, ints(-1)...)
-	for range crowd {
-		r.open(Waiting, ints(-1)...)
-	}
 	holder := r.open(Granted, keys[0])
-	patient := r.open(Waiting, keys...)
+	patient := r.firstInACrowd(keys)
 	// Others take each key just before the last is freed.
 	for move := 1; move < len(keys); move++ {
 		previous := holder
@@ -146,13 +142,39 @@ func TestOnly16ShortRangesPassACallThatHasSteppedAside(t *testing.T) {
 
 // Rule 4.6.
 func TestACallReservesAllItsKeysBesideACrowdAtAnotherKey(t *testing.T) {
-	suite.KnownIssue(t)
 	r := newRig(t, 10, 1<<30, Bounds{})
 	r.open(Granted, ints(-1)...)
 	for range crowd {
 		r.open(Waiting, ints(-1)...)
 	}
 	r.open(Granted, ints(1)...)
-	r.open(Waiting, ints(1, 2)...)
+	for other := 2; other < 30; other++ {
+		r.open(Waiting, ints(1, other)...)
+		r.open(Waiting, ints(other)...)
+	}
+}
+
+// Rule 4.6 with its exception only behind the front.
+func TestTheFirstInACrowdedQueueReservesAllItsKeys(t *testing.T) {
+	suite.KnownIssue(t)
+	r := newRig(t, 10, 1<<30, Bounds{})
+	r.open(Granted, ints(1)...)
+	r.firstInACrowd(ints(1, 2))
 	r.open(Waiting, ints(2)...)
+}
+
+// firstInACrowd returns a call that has come to the front of a crowded queue for its first key, which must be held.
+func (r *rig) firstInACrowd(keys []keyspace.Key) *Branch {
+	var ahead []*Branch
+	for range crowd {
+		ahead = append(ahead, r.open(Waiting, keys[0]))
+	}
+	first := r.open(Waiting, keys...)
+	for range crowd {
+		r.open(Waiting, keys[0])
+	}
+	for _, b := range ahead {
+		r.finish(b)
+	}
+	return first
 }

@@ -38,6 +38,7 @@ type keyQueue struct {
 	latest     *Wait // the last that came to the front, while it is there
 	tail, away turns // with WAIT, and with AWAIT
 	long       bool
+	crowded    bool // see noteCrowd
 
 	pace         time.Duration // between two grants, on average
 	served, sent clock.Time    // the last grant, and the last time that one was called back

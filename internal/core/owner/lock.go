@@ -279,6 +279,9 @@ func (s *shard) explainRefusal(b *branch, table keyspace.Table, result *locktabl
 	case result.Outcome == locktable.TooManyWaits:
 		reply.Text = fmt.Sprintf("a transaction may have %d calls waiting in one shard, and this would be one more in shard %d; "+
 			"put more keys into each call", wire.MaxWaiting, s.number)
+	case result.Outcome == locktable.TooManyKeys:
+		reply.Text = fmt.Sprintf("one call may lock %d exact keys in one table and shard, and this has more in table %s; "+
+			"lock them a few thousand at a time", result.Limit, table)
 	case result.Outcome == locktable.QueueFull:
 		reply.Text = fmt.Sprintf("%d calls already wait where this one would, which is the limit of table %s (--max-queue); try again later", result.Limit, table)
 	case result.Why == held.OverMemory && b.isPrepared():

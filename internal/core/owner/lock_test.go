@@ -68,6 +68,42 @@ func TestAGrantSaysWhatTheTransactionHas(t *testing.T) {
 	}
 }
 
+// Rule 11.3.
+func TestACallOfTooManyExactKeysIsRefusedAsSoonAsItHasThem(t *testing.T) {
+	const size, most = 2000, wire.MaxExactKeys / 2000
+	for name, c := range map[string]struct {
+		budget, frames int
+		manner         wire.Manner
+		refused        bool
+	}{
+		"at the limit":       {budget: 1 << 20, frames: most},
+		"past it":            {budget: 1 << 20, frames: most + 1, refused: true},
+		"one that coarsens":  {budget: 200_000, frames: 2 * most},
+		"the count of calls": {budget: 1 << 20, frames: most + 1, manner: wire.Manner_PEEK},
+	} {
+		r := newRig(t, Config{})
+		r.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: c.budget} })
+		p, last := r.connect(1), c.frames-1
+		frame := func(n int) *wire.Request {
+			return with(lockOf(1, 1, span(size*int64(n), size)...), func(q *wire.Request) {
+				q.Id, q.Manner, q.Frame, q.More = 77, c.manner, uint32(n), n < last || c.refused
+			})
+		}
+		for n := range last {
+			p.waits(frame(n))
+		}
+		if !c.refused {
+			p.ok(frame(last))
+			continue
+		}
+		p.send(frame(last))
+		if got := p.all(wire.Kind_ANSWER); len(got) != 1 || got[0].Status != wire.Status_OVER_MEMORY || r.config.Memory.Used() > 1<<20 {
+			t.Errorf("%s: got %v, and %d bytes are in use", name, got, r.config.Memory.Used())
+		}
+		r.connect(2).ok(lockOf(1, 1, 0))
+	}
+}
+
 func TestOnlyTheLastFrameIsAnswered(t *testing.T) {
 	r := newRig(t, Config{})
 	p := r.connect(1)

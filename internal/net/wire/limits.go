@@ -23,6 +23,9 @@ const (
 	MaxTables = 4096
 	// MaxWaiting is how many calls one transaction may have waiting in one shard.
 	MaxWaiting = 1 << 16
+	// MaxExactKeys is how many keys one part of a call may lock without folding them. They are granted in one step, which for millions
+	// takes seconds and costs others their leases. It is above every limit that the documents suggest.
+	MaxExactKeys = 250_000
 	// MaxResumed is how many transactions one RESUME lists. Each takes up to ten bytes.
 	MaxResumed = 1024
 	// ShownRanges is how many of a transaction's ranges a grant lists.

@@ -236,6 +236,7 @@ const (
 	Room_NOT_KEPT Room = 0
 	// A PEEK with all the sharing keys that open calls name, and in total the entries of their sharing ranges.
 	// Its writing keys are sure to be held or asked for whenever the room is needed.
+	// Its last frame can be its own call's sharing RANGE, whose entries are in total too. What that will absorb needs no room.
 	// It is refused unless there is room for those whatever else happens, and is answered in entries with what is left.
 	Room_COUNT Room = 1
 	// None is left, so it is refused unless it adds nothing.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -226,12 +225,12 @@ func TestHoldersThatWaitedForAShardDoNotAllComeAtOnce(t *testing.T) {
 // The shard is back, and the last holder's turn is a third of a second away.
 func TestAHolderInABacklogHoldsNobodyUp(t *testing.T) {
 	t.Parallel()
-	for name, yields := range map[string]bool{"it yields": true, "it has grown too large to yield, and leaves": false} {
+	for name, mayYield := range map[string]bool{"it may yield": true, "it has grown too large to yield": false} {
 		t.Run(name, func(t *testing.T) {
 			d := newBed(1, time.Millisecond)
 			holders, _, errs := d.holdersBehindAnOutage(time.Second)
 			last := len(holders) - 1
-			if !yields {
+			if !mayYield {
 				for i := range keyspace.ManyKeys {
 					holders[last].lock(1, keyspace.Exclusive, -1-i, ignore)
 				}
@@ -240,7 +239,7 @@ func TestAHolderInABacklogHoldsNobodyUp(t *testing.T) {
 			began, granted := d.Now, Forever
 			d.begin(d.Clients[1]).lock(1, keyspace.Exclusive, last, func(err error) { granted = must(d.Now, err) })
 			d.run(time.Second)
-			if granted-began > 20*time.Millisecond || errors.Is(errs[last], holder.ErrYield) != yields {
+			if granted-began > 20*time.Millisecond || errs[last] != nil {
 				t.Errorf("its key was granted to another after %v, and its call ended with: %v", granted-began, errs[last])
 			}
 		})

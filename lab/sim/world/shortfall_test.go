@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/suite"
@@ -15,27 +14,9 @@ import (
 
 // These scenes show where a rule of the contract states an exception that is a known issue.
 
-// Rule 9.4. The LockAll's shared keys fit inside a range that reaches a later call's key. That is rolled back while it waits to coarsen in table 5.
-func TestALockAllThatFittedOnlyByAKeyThatIsRolledBackLeavesNoRange(t *testing.T) {
+func TestALockAllThatFittedInTwoTablesOnlyByKeysThatAreRolledBackLeavesNoRange(t *testing.T) {
 	suite.KnownIssue(t)
-	d := newBed(1, time.Millisecond)
-	d.setLimits(held.Limits{Budget: 10})
-	x, inWay, inGap := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[1])
-	d.take(inWay, 3, 0)
-	d.take(inGap, 5, 5)
-	_, outcome := x.launch(lockAllOf(exclusively(3, consecutive(0, 1)), exclusively(4, consecutive(0, 11)), exclusively(5, consecutive(0, 11)),
-		holder.Request{Table: 5, Mode: keyspace.Shared, Keys: consecutive(100, 9)}))
-	d.run(20 * time.Millisecond)
-	d.do(x, lockAllOf(holder.Request{Table: 5, Mode: keyspace.Shared, Keys: consecutive(200, 2)}))
-	savepoint := x.Savepoint()
-	d.take(x, 5, 1000)
-	inWay.release()
-	d.run(20 * time.Millisecond)
-	d.do(x, func(c *holder.Call) error { c.SetRollback(savepoint); return nil })
-	inGap.release()
-	if d.run(time.Second); *outcome != nil && !d.canTake(4, keyspace.Int(5)) {
-		t.Errorf("it has left a range, and returned %v", *outcome)
-	}
+	rollBackBesideALockAll(t, 5, 6)
 }
 
 // Rule 10.3. The call steps aside just once, for the range over its first key. Others pass it at its second.

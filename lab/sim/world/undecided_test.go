@@ -317,7 +317,6 @@ func TestARangeThatCannotFitIsRefusedAtOnceAndMakesNoVictim(t *testing.T) {
 
 // Rules 4.5 and 10.2. The range only frees room.
 func TestATryThatFitsInEveryOrderDoesNotWaitForALockAll(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	x := d.fullBesideALockAll()
@@ -326,6 +325,90 @@ func TestATryThatFitsInEveryOrderDoesNotWaitForALockAll(t *testing.T) {
 	})
 	if d.run(time.Second); *outcome != nil {
 		t.Error(*outcome)
+	}
+}
+
+// Rules 9.4 and 9.7. A LockAll has coarsened in table 3, and waits to coarsen from 0 to 30 in table 4, where it will fill the limit.
+func TestASharingRangeGoesBeforeALockAllOnlyIfItLeavesThatItsRoom(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		mode              keyspace.Mode
+		lo, hi            int64
+		savepoint, atOnce bool
+	}{
+		"it absorbs two keys":          {mode: keyspace.Shared, lo: 99, hi: 101, atOnce: true},
+		"it absorbs one":               {mode: keyspace.Shared, lo: 99, hi: 100},
+		"the LockAll absorbs them too": {mode: keyspace.Shared, lo: 20, hi: 50},
+		"its mode is too weak":         {mode: keyspace.KeyShare, lo: 99, hi: 101},
+		"a savepoint lies between":     {mode: keyspace.Shared, lo: 99, hi: 101, savepoint: true},
+	} {
+		d := newBed(1, time.Millisecond)
+		d.setLimits(held.Limits{Budget: 10})
+		x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+		d.take(inWay, 4, 5)
+		d.do(x, lockAllOf(inTable4(keyspace.Shared, 20, 2), inTable4(keyspace.Shared, 100, 4)))
+		_, ofAll := x.launch(lockAllOf(exclusively(3, consecutive(0, 11)),
+			inTable4(keyspace.Exclusive, 0, 11), inTable4(keyspace.Exclusive, 30, 1), inTable4(keyspace.Shared, 200, 6)))
+		if d.run(500 * time.Millisecond); c.savepoint {
+			x.Savepoint()
+		}
+		_, ofRange := x.launch(func(call *holder.Call) error {
+			return call.SetRange(64, 4, c.mode, keyspace.Int(c.lo), keyspace.Int(c.hi))
+		})
+		if d.run(time.Second); (*ofRange == nil) != c.atOnce {
+			t.Errorf("%s: the range: %v", name, *ofRange)
+		}
+		inWay.release()
+		if d.run(time.Second); *ofAll != nil {
+			t.Errorf("%s: the LockAll: %v", name, *ofAll)
+		}
+	}
+}
+
+// Rules 4.5 and 10.2. The range takes two entries, and frees one.
+func TestATryThatFitsInNoOrderDoesNotWaitForALockAll(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	_, outcome := d.fullBesideALockAll().launch(func(c *holder.Call) error {
+		return c.SetTryRange(64, 4, keyspace.Shared, keyspace.Int(109), keyspace.Int(200))
+	})
+	if d.run(time.Second); !errors.Is(*outcome, holder.ErrLimit) {
+		t.Error(*outcome)
+	}
+}
+
+func TestALockAllThatFittedOnlyByAKeyThatIsRolledBackLeavesNoRange(t *testing.T) {
+	t.Parallel()
+	rollBackBesideALockAll(t, 5)
+}
+
+// rollBackBesideALockAll checks rule 9.4. In some tables, a LockAll's shared keys fit inside a range that reaches a later call's key.
+// Those keys are rolled back while it waits to coarsen in table 5.
+func rollBackBesideALockAll(t *testing.T, tables ...keyspace.Table) {
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 10})
+	x, inWay, inGap := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[1])
+	d.take(inWay, 3, 0)
+	d.take(inGap, 5, 5)
+	all := []holder.Request{exclusively(3, consecutive(0, 1)), exclusively(4, consecutive(0, 11))}
+	var kept, undone []holder.Request
+	for _, table := range tables {
+		all = append(all, exclusively(table, consecutive(0, 11)), holder.Request{Table: table, Mode: keyspace.Shared, Keys: consecutive(100, 9)})
+		kept = append(kept, holder.Request{Table: table, Mode: keyspace.Shared, Keys: consecutive(200, 2)})
+		undone = append(undone, exclusively(table, consecutive(1000, 1)))
+	}
+	_, outcome := x.launch(lockAllOf(all...))
+	d.run(20 * time.Millisecond)
+	d.do(x, lockAllOf(kept...))
+	savepoint := x.Savepoint()
+	d.do(x, lockAllOf(undone...))
+	inWay.release()
+	d.run(20 * time.Millisecond)
+	d.do(x, func(c *holder.Call) error { c.SetRollback(savepoint); return nil })
+	inGap.release()
+	if d.run(time.Second); *outcome == errStillOut || *outcome != nil && !(d.canTake(4, keyspace.Int(5)) && d.canTake(6, keyspace.Int(5))) {
+		t.Errorf("it has left a range, and returned %v", *outcome)
 	}
 }
 

@@ -13,9 +13,9 @@ import (
 	"rowlock/lab/suite"
 )
 
-// Rule 22.2 without its exception.
+// Rule 22.2.
 func TestNobodyYieldsToAShardThatIsBack(t *testing.T) {
-	suite.KnownIssue(t)
+	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	holders, _, errs := d.holdersBehindAnOutage(time.Second)
 	last := len(holders) - 1
@@ -46,5 +46,23 @@ func TestACycleEndsInTimeThoughAllItsClientsAreCutOffFromEveryNode(t *testing.T)
 	d.run(wire.CycleBound)
 	if err := errors.Join(*outcomes[0], *outcomes[1]); !errors.Is(err, holder.ErrUnavailable) && !errors.Is(err, holder.ErrAborted) {
 		t.Errorf("their calls: %v", err)
+	}
+}
+
+// Rule 22.2 with a backlog that leaves before later calls.
+func TestNoNewCallPassesTheBacklogOfALongOutage(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	client, passed := d.Clients[0], false
+	d.Partition(client.Host, d.Nodes[0].Host, 3*time.Second)
+	var others []time.Duration
+	d.stream(client, 0, 2900*time.Millisecond, &others)
+	d.begin(client).lock(0, keyspace.Exclusive, -1, ignore)
+	for len(others) == 0 {
+		d.Step()
+	}
+	d.begin(client).lock(0, keyspace.Exclusive, -1, func(err error) { passed = err == nil })
+	if d.run(5 * time.Second); passed {
+		t.Error("the later call for the key was granted first")
 	}
 }
