@@ -106,6 +106,7 @@ These are fixed.
 |  | [`restore` dropped settings of an edited backup](restore-dropped-settings-of-an-edited-backup.md) |
 |  | [The ledger's recovery of a settlement failed beside live transfers](the-ledgers-recovery-failed-beside-live-transfers.md) |
 |  | [The libraries stayed at a cut-off node after a call that took nothing](the-libraries-stayed-at-a-cut-off-node-after-an-empty-grant.md) |
+|  | [A recycled record made an open range count as final, so a key could be held twice](a-recycled-record-made-an-open-range-final.md) |
 |  | [A node refused the lists in its file](a-node-refused-the-lists-in-its-file.md) |
 |  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A live transaction is listed as ended](a-live-transaction-is-listed-as-ended.md) |

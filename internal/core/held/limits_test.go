@@ -116,6 +116,25 @@ func TestARangeDisplacesALaterCallsKeysOnlyOnceThatHasReturned(t *testing.T) {
 	must(t, h.Entries() == 102 && h.Holds(key(0)), "the failure of the range's call has freed keys that a later call was granted")
 }
 
+// Rule 1. The range gets the record of another transaction's call, which was known to have returned.
+func TestNoCallReliesOnAnOpenRangeWhoseRecordIsUsedAgain(t *testing.T) {
+	r := newRig(plenty, usualLimits)
+	besideCall1 := func(b *Branch, call uint64, c Claim, returned ...uint64) *Holding {
+		h, _, _, _ := r.Open(b, testTable)
+		r.ask = Ask{Call: call, Floor: 1, Claims: []Claim{c}, Retry: &Retry{Returned: returned}}
+		r.Prepare(h, &r.ask)
+		expect(t, r.finish(h), Fits)
+		return h
+	}
+	earlier, b := r.Begin(), r.Begin()
+	besideCall1(earlier, 2, Claim{Mode: shared, Keys: keysFrom(100, 1, 1)})
+	r.Undo(besideCall1(earlier, 3, Claim{Mode: shared, Keys: keysFrom(101, 1, 1)}, 2, 3), 2, 2, nil)
+
+	besideCall1(b, 1, Claim{Form: Explicit, Mode: exclusive, Range: boundsOf(keysFrom(0, 10, 1))})
+	r.Undo(besideCall1(b, 2, Claim{Mode: exclusive, Keys: keysFrom(5, 1, 1)}), 1, 1, nil)
+	expect(t, r.lock(r.Begin(), exclusive, key(5)), blocked)
+}
+
 func TestBranchUsesOnlySoManyTables(t *testing.T) {
 	r := newRig(plenty, usualLimits)
 	b := r.Begin()

@@ -74,7 +74,8 @@ func (s *Store) newRecord(h *Holding, c *Change, now clock.Time) *record {
 		r = new(record)
 		r.id = s.points.records.add(r)
 	}
-	r.holding, r.table, r.era, r.dead, r.doubled, r.piled = h, h.Table, h.eras[c.mode.Index()], false, false, false
+	r.holding, r.table, r.era = h, h.Table, h.eras[c.mode.Index()]
+	r.dead, r.doubled, r.piled, r.returned = false, false, false, false
 	r.form, r.mode, r.call, r.savepoint, r.absorbed, r.since = c.form, c.mode, c.first, c.savepoint, c.weight, now
 	r.span, r.serial, r.place = boundsOf(c.keys), s.random(), ranged
 	if c.form == Keys {
