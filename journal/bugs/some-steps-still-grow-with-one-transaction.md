@@ -13,7 +13,7 @@ a replacement that absorbs some of the keys that are held in two modes, a rollba
 
 **Cause.** These steps do not go in slices.
 
-**Fix, for two of them.** A call with over 250,000 exact keys in one table and shard gets `ErrLimit`, at the frame that passes that number (rule 11.3). The documents have always said to keep calls to a few thousand keys under a raised limit.
+**Fix, for two of them.** A call with over 500,000 exact keys in one table and shard gets `ErrLimit`, at the frame that passes that number (rule 11.3). The documents have always said to keep calls to a few thousand keys under a raised limit.
 And the count near the limit goes by records, where it put every key into a map. For 200,000 keys it did 2,202,650 units of work, and now does under 100,000.
 
 These are single timings of a million text keys in `internal/core/held`, on busy cores.
@@ -30,7 +30,8 @@ These are single timings of a million text keys in `internal/core/held`, on busy
 
 **Cost.** Calls that were quick are refused too, such as a million integers in an empty table under a budget that large. So is one that would have passed such a budget, and coarsened.
 
-**Still open.** The table's last four rows, the steps of the first paragraph, and a grant of up to 250,000 keys, which is bounded but no short step. A cap on the limits would bound those rows, but refuse programs that follow the documents.
+**Still open.** The table's last four rows, the steps of the first paragraph, and a grant of up to 500,000 keys. That is no short step, and by the first row can take over a second. A limit of 250,000 was tried, and refused calls that tests on real processes make.
+A cap on the limits would bound those rows, but refuse programs that follow the documents.
 
 **Attempts.** The slices of a range that absorbs were weighed for the other steps. They work because what a transaction holds is the same after each slice.
 A grant, a replacement and a rollback change that, and a waiter or a promoted standby must see all of the change or none. They need records that are built or dropped out of sight, and then switched in one step.

@@ -24,8 +24,8 @@ const (
 	// MaxWaiting is how many calls one transaction may have waiting in one shard.
 	MaxWaiting = 1 << 16
 	// MaxExactKeys is how many keys one part of a call may lock without folding them. They are granted in one step, which for millions
-	// takes seconds and costs others their leases. It is above every limit that the documents suggest.
-	MaxExactKeys = 250_000
+	// takes seconds and costs others their leases. Smaller calls are mostly quick, so a lower number would refuse what works.
+	MaxExactKeys = 500_000
 	// MaxResumed is how many transactions one RESUME lists. Each takes up to ten bytes.
 	MaxResumed = 1024
 	// ShownRanges is how many of a transaction's ranges a grant lists.
