@@ -4,9 +4,9 @@
 - **Options.** Void all unprepared branches of the copy, fail the owner over, or name the ended branches in etcd.
 - **Choice.** The last. A promotion is a write to the same record, so it cannot miss the list. `internal/core/owner/ends.go` has the rules.
 - **Deciding number.** On real processes, a kill and a cycle behind a cut no longer cost a bystander its locks. Under a stricter oracle, 14,000 seeds had no new failure.
-- **Status.** It stands. [The list is bounded](bugs/many-victims-overflow-the-record.md), [can be slow to find a waiter](bugs/a-late-waiter-is-slow-amid-thousands-of-releases.md), and [can race with a resume](bugs/a-resume-does-not-take-back-a-listed-end.md).
+- **Status.** It stands. [The list is bounded](bugs/many-victims-overflow-the-record.md).
 
-*The code of what lost.* The drop for any victim is in f9e8262d. The other options were only reasoned about.
+*The code of what lost.* The drop for any victim is in f9e8262d. The flag was built later, and not committed. The other options were only reasoned about.
 
 ## The options
 
@@ -24,6 +24,9 @@ Each branch is listed with the number of an entry by which it has ended. A write
 A mirrored survivor has the victim's keys at the owner, and is on no cycle. But it is answered only once a standby has those keys. With an owner that reached no other node, such a call was still out after 12 s.
 To answer it would break rule 26.3 or cost it its copy, by [the argument for silent standbys](silent-standbys.md#why-no-evidence-is-enough). A call for a free key waits just as long.
 
-## A wrong guess
+## Wrong guesses
 
-That argument says that a copy which has missed an end must never be promoted. It took the stream for the only way to tell the copy, though both nodes still reach etcd.
+That the owner should keep a note of each end, and go by a branch's debts. The notes were [slow to find a waiter](bugs/a-late-waiter-is-slow-amid-thousands-of-releases.md), and the debts [missed releases](bugs/a-full-owner-lists-no-release.md) and [listed live branches](bugs/a-resume-does-not-take-back-a-listed-end.md).
+It now goes through the branches themselves, and lists only an end that nothing can take back.
+
+The argument for silent standbys says that a copy which has missed an end must never be promoted. It took the stream for the only way to tell the copy, though both nodes still reach etcd.

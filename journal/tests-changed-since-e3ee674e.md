@@ -73,3 +73,4 @@ A second model read the changes that have a verdict here, and ran four of them.
 | `TestTheOthersStartBesideACoordinatorWhoseDiskIsReadOnly` repeats the `mount` that sets its fault up. At de84848f that found the disk busy in 2 runs of 60, for up to 31 ms after its node had ended. No check of the product has changed. | Not yet checked by another. |
 | `TestAHolderInABacklogHoldsNobodyUp` wants the holder's call granted, where it wanted `ErrYield` (rule 22.2). | Stricter. The waiter has the same 20 ms. |
 | `TestInACrowdACallReservesOnlyWhatStopsItAndStillGetsThrough` has its crowd at the call's own key, and not at another (rule 4.6). | The same assertions. Its former scene must now reserve all keys, which another test requires. |
+| `TestABranchThatWasResumedIsNotListedAsEnded` has one more case, and `TestVeryManyVictimsBehindASilentStandbyCostNeitherItNorTime` also asks that a bystander outlives a failover. | Stricter. |

@@ -11,7 +11,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
-|  | [A full owner lists no release behind a silent standby](a-full-owner-lists-no-release.md) |
 |  | [A flipped bit outside a record's checksum splits etcd, on macOS](a-flipped-bit-outside-a-records-checksum-splits-etcd.md) |
 |  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
@@ -24,8 +23,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A LockAll can lose the room that it kept, and leave its range](a-lockall-can-lose-the-room-that-it-kept.md) |
 |  | [A standby can pass its lock memory for prepared locks](a-standby-can-pass-its-lock-memory.md) |
 |  | [Many victims behind a silent standby overflow the record](many-victims-overflow-the-record.md) |
-|  | [A resume does not take back an end that is about to be listed](a-resume-does-not-take-back-a-listed-end.md) |
-|  | [A late waiter is slow amid thousands of releases behind a silent standby](a-late-waiter-is-slow-amid-thousands-of-releases.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
 |  | [Some rules were weakened without a proof](some-rules-were-weakened-without-a-proof.md) |
 |  | [A few callers can shut others out](callers-can-shut-others-out.md) |
@@ -110,6 +107,9 @@ These are fixed.
 |  | [A node refused the lists in its file](a-node-refused-the-lists-in-its-file.md) |
 |  | [A call that coarsens waits for a range outside its own](a-settlement-waits-for-a-range-outside-its-own.md) |
 |  | [A live transaction is listed as ended](a-live-transaction-is-listed-as-ended.md) |
+|  | [A full owner lists no release behind a silent standby](a-full-owner-lists-no-release.md) |
+|  | [A resume does not take back an end that is about to be listed](a-resume-does-not-take-back-a-listed-end.md) |
+|  | [A late waiter is slow amid thousands of releases behind a silent standby](a-late-waiter-is-slow-amid-thousands-of-releases.md) |
 |  | [Large releases pass a silent standby one by one](large-releases-pass-a-silent-standby-one-by-one.md) |
 |  | [A handful of transactions were kept outside a table whose jam had ended](a-handful-was-kept-outside-after-a-jam.md) |
 |  | [Keys that were folded beside an open call did not weigh](keys-that-were-folded-beside-an-open-call-did-not-weigh.md) |

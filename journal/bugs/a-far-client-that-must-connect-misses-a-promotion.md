@@ -11,7 +11,10 @@ Ids: none (found later). State: open.
 
 **Cause.** A promoted standby waits at most 1 s for an awaited client, and 0.75 s for one that it has never heard. A new connection and its `RESUME` take about four round trips.
 
-**Attempts.** Renewals at standbys were the attempt, and ended [the other cases](the-rule-for-silent-clients-aborts-too-many.md). Two more were only weighed.
-To add five round trips to that second would let a far client that dies just then keep a cycle for over 2 s. To hold a grant back until its client has reached the standby would stall settlements whose clients cannot reach that node.
+**Attempts.** Renewals at standbys were the first, and ended [the other cases](the-rule-for-silent-clients-aborts-too-many.md).
+The second gave a client its whole 1.5 s after a promotion, heard or not. All four cases of the test below then passed. But a cycle whose client died at the promotion took 2.21 s in place of 1.75 s, of which the failover is 0.69 s. The 2 s rank higher, so it was not kept. No test had noticed, and `TestACycleEndsInTimeThoughItsClientDiesAtAPromotion` now does.
+
+Until its `RESUME` comes, such a client looks just like one that has died. So at most 0.25 s could be added, and less after a slower failover, where a break of a second at 80 ms needs about 0.3 s.
+To hold a grant back until its client has reached the standby was only weighed. It would mend the first case alone, and stall settlements whose clients cannot reach that node.
 
 **Test.** `TestAFarSettlementOutlivesItsOwnerThoughItMustYetConnectToTheStandby` in `lab/sim/world` is marked as expected to fail.

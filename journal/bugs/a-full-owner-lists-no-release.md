@@ -1,18 +1,23 @@
 # A full owner lists no release behind a silent standby
 
-Ids: none (found later). State: open in part.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
 **How it showed.** Behind a silent standby, 10,000 small durable transactions filled an owner's lock memory. A key that was released then stayed locked for as long as the cut lasted, against rule 26.9.
 
-**Cause.** A full owner puts off the head that ends a branch's mirroring, and only a queued head was considered for [the list of ended branches](../ending-through-the-record.md).
+**Cause.** There were three.
 
-**Fix.** A head that is put off is noted too, and is queued once somebody waits for its branch. To list it without queuing it is unsafe: a copy that has all that was queued would keep the branch.
-Each look also covers the latest 128 ends, so a release does not wait for a round of all earlier ones. The same check now took 18 ms. [A waiter that comes later still can](a-late-waiter-is-slow-amid-thousands-of-releases.md).
+- A full owner puts off the head that ends a branch's mirroring, and only a queued head was considered for [the list of ended branches](../ending-through-the-record.md).
+- Each answer that waits for the standby was charged, and a link was closed when one did not fit. So after about 2,000 releases the client dialled again, repeated them, and was refused again. The later ones were never read.
+- Each of its resumes dropped the debts, and only a branch with a debt was listed.
 
-**Cost.** Up to 64 heads for a shard beyond lock memory, and an uncharged note of about 60 bytes for each end that is put off.
+**Fix.** A head that is put off is queued once somebody waits for its branch. To list it without queuing it is unsafe: a copy that has all that was queued would keep the branch.
+A release that is its branch's only debt costs nothing more, since it fits in what the branch has paid. And a released branch is listed whether or not it has a debt.
 
-**Test.** `TestAReleaseThatOthersWaitForPassesASilentStandbyThoughLockMemoryIsFull` in `internal/core/owner`. It also fails if the head is not queued.
+On real processes with 32 MiB and 14,700 releases, the client dialled 92 times before, and a call was still out after 1.5 s. Now it dialled 3 times, and six calls of six were answered within 40 ms.
 
-**Still open.** On real processes, a second model-run check saw the same scene fail in three runs of four, while the releasing client dialled again and again. By its reading, `oweFor` refuses that link, RESUME drops its debts, and `mayWant` lists only branches that have one. No marked test shows that yet.
+**Cost.** Up to 64 heads for a shard beyond lock memory. And the heads of all those releases now reach the standby's queue, which can fill what is left of a nearly full node.
+So those six answers were `ErrLimit`, where the broken links had left room for four grants. A client that had no link to that full node got no call through, before or after. With room in memory, the keys were granted within 70 ms.
+
+**Test.** `TestAReleaseThatOthersWaitForPassesASilentStandbyThoughLockMemoryIsFull`, `TestAFullOwnerKeepsTheLinkOfThousandsOfReleasesBehindASilentStandby` and `TestAReleasePassesASilentStandbyThoughItsClientHasYetToRepeatIt` in `internal/core/owner`, one for each cause.

@@ -9,7 +9,7 @@ Ids: none (found later). State: fixed.
 **Cause.** The end of its lease had noted an end for the branch. A resume called that off, but the note stayed, and the owner asked only whether anybody waited for the branch.
 
 **Fix.** A note only says which branch to look at. The branch is listed only if it is not mirrored now, and a debt of its waits for that standby. A victim's end is never called off, so its note cannot go stale.
-[A narrow race stays open](a-resume-does-not-take-back-a-listed-end.md).
+That left [a narrow race](a-resume-does-not-take-back-a-listed-end.md), whose fix has replaced both the notes and the look at debts.
 
 **Cost.** None.
 

@@ -20,7 +20,9 @@ Ids: none (found later). State: open in part.
 
 **Still open.** A frozen shard frees nothing, so a slow move keeps a victim's locks past the 0.8 s of rule 15.2. If etcd stands still for 1.5 s from the freeze, a kill that began 0.3 s earlier takes 1.8 s, and so does one that begins at the freeze. `TestAKillTakesNoLongerThoughItsShardIsLongFrozen` in `lab/sim/world` shows both.
 
-**Attempt.** The shard was not frozen while any victim had locks in it. That mended the first case, and not the second. It was not kept: where victims keep coming, a stopping node's shard would never move, and all its short transactions would be aborted.
+**Attempts.** The shard was not frozen while any victim had locks in it. That mended the first case, and not the second. It was not kept: where victims keep coming, a stopping node's shard would never move, and all its short transactions would be aborted.
+A second attempt bounded that wait: it counted only victims whose time ends within 0.8 s of the move's beginning. The first case passed, and the second still took 1.80 s.
+It was not kept either. A shard with deadlocks would move up to 0.8 s later, and a kill that begins during that wait is the first case again, since its client may trust its locks past the freeze (rule 15.4).
 
 **Why the second case has no fix while moves go through etcd.** The owner has sent the write that hands the shard over, and has no answer. If that write has taken effect, the next owner may be granting the victim's key, so this one must not.
 If it has not, the shard may yet come back here or fail over, so the next owner must not either. Neither can tell which before etcd answers. So the 0.8 s give way, or a key could be held twice.

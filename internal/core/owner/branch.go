@@ -145,6 +145,7 @@ func (s *shard) abandon(b *branch) {
 		s.endAbandoned(b)
 	default:
 		s.orphan(b)
+		b.abandoned = true
 		s.owe(b, func() (more bool) {
 			s.endAbandoned(b)
 			return false
@@ -202,7 +203,11 @@ func (s *shard) oweRelease(ss *Session, b *branch, id uint64) {
 	if b.locks != nil {
 		s.locks.Doom(b.locks, s.now)
 	}
-	s.oweFor(ss, b, debtBytes, func() (more bool) {
+	bytes := int64(debtBytes)
+	if len(b.debts) == 0 { // it fits in what b has paid for a session of its own. So a full node reads every release
+		bytes = 0
+	}
+	s.oweFor(ss, b, bytes, func() (more bool) {
 		if more = s.releaseSome(b); !more {
 			s.finishRelease(ss, b, id)
 		}
@@ -237,7 +242,7 @@ func (s *shard) resumeAll(ss *Session, r *wire.Request) {
 		if b != nil && b.session != ss && !s.resume(b, ss) {
 			return
 		}
-		if b == nil || b.locks == nil {
+		if b == nil || b.locks == nil || b.verdict != nil && b.verdict.deadline <= s.now {
 			lost = append(lost, seq)
 		}
 	}
@@ -272,6 +277,7 @@ func (s *shard) forgetRequests(b *branch) {
 
 // forgetSession is for a branch that leaves its session. The client says again what is still so.
 func (s *shard) forgetSession(b *branch) {
+	b.abandoned = false
 	if s.dropDebts(b, len(b.debts)); b.locks == nil {
 		return
 	}

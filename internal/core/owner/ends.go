@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"rowlock/internal/core/deadlock"
-	"rowlock/internal/core/fifo"
+	"rowlock/internal/core/locktable"
 )
 
 // A mirrored branch's keys are freed only once no promotion can bring it back. While the standby is silent, the record can see to that.
@@ -15,10 +15,10 @@ import (
 //  2. Whoever keeps the standby in a record, or promotes it, keeps the list. A copy that is promoted drops the branches in it.
 //  3. Each is listed with an entry by which it has ended, and means nothing to a copy that has come so far. So a late write harms no later branch.
 //  4. The list is bounded. For a victim that it has no room for, the standby is dropped, unless the shard has prepared locks.
+//  5. No end is taken back once it is wanted for the list. So a branch whose client has gone becomes a victim then.
 type ends struct {
-	unwanted []end // in the order of their entries
-	next     int   // of those, to be looked at
 	wanted   []end
+	unseen   int // the branches at the front of shard.list that findAwaited has yet to come to
 	listedAt int // the look at which the list last grew
 }
 
@@ -39,34 +39,35 @@ const (
 
 func (e end) String() string { return fmt.Sprintf(endFormat, e.id.Client, e.id.Seq, e.entry) }
 
-func (st *stream) endOf(m *member) end {
-	return end{id: m.branch.id, of: m, changes: m.branch.changes, entry: st.queued, since: st.looks}
-}
-
-// noteEnd is for the head that has just been queued, or put off.
+// noteEnd wants m for the list. The head that ends its mirroring has been queued.
 func (st *stream) noteEnd(m *member) {
-	e := st.endOf(m)
-	if m.branch.verdict == nil {
-		st.unwanted = append(st.unwanted, e)
-	} else if n := len(st.wanted); n == 0 || st.wanted[n-1].of != m || st.wanted[n-1].changes != e.changes {
-		st.wanted = append(st.wanted, e)
+	if m.wanted < m.branch.changes {
+		m.wanted = m.branch.changes
+		st.wanted = append(st.wanted, end{id: m.branch.id, of: m, changes: m.wanted, entry: st.queued, since: st.looks})
 	}
 }
 
 // forgetEnds follows an acknowledgement.
 func (s *shard) forgetEnds(st *stream) {
-	for len(st.unwanted) > 0 && st.unwanted[0].entry <= st.acked {
-		st.unwanted = fifo.Delete(st.unwanted, 0)
-	}
 	hadList := len(st.wanted) > 0 && st.wanted[0].isListed
 	if st.wanted = slices.DeleteFunc(st.wanted, func(e end) bool { return e.entry <= st.acked }); hadList {
 		s.stir()
 	}
 }
 
-// listEnds is for each look at a silent standby. The list grows seldom, since each write can fail the controller's nomination of another.
+// lookForEnds is for each look at a silent standby. A search that takes long holds up nothing that has been found.
+func (s *shard) lookForEnds(st *stream) {
+	if waiters, _ := s.locks.Waiters(); st.unseen == 0 && waiters > 0 && st.hasRoomForAwaited() {
+		st.unseen = len(s.list)
+	} else {
+		s.listEnds(st)
+	}
+}
+
+func (st *stream) hasRoomForAwaited() bool { return len(st.wanted) < mostListed/2 }
+
+// listEnds lets the list grow seldom, since each write can fail the controller's nomination of another standby.
 func (s *shard) listEnds(st *stream) {
-	s.findAwaited(st)
 	list := st.wanted[:min(len(st.wanted), mostListed)]
 	if len(list) > 0 && !list[len(list)-1].isListed && st.timeSince(st.listedAt) >= standbyPatience {
 		for i := range list {
@@ -77,53 +78,64 @@ func (s *shard) listEnds(st *stream) {
 	}
 }
 
-// findAwaited looks at the latest ends, and at a slice of the others.
-// A large branch knows only the calls that are parked on it, so each waiter that is found names its other blockers.
+// findAwaited does a slice of the search for ending branches that somebody waits for. It goes backwards, as sweepDebts does.
 func (s *shard) findAwaited(st *stream) {
-	waitsLeft := mostListed / 2
-	look := func(b *branch) {
-		if !st.mayWant(b) {
-			return
-		}
-		block, isAwaited := b.locks.Blocking()
-		if !isAwaited {
-			return
-		}
-		s.want(st, b)
-		for w := range block.Waiter.Waits {
-			if waitsLeft--; waitsLeft < 0 {
-				return
-			}
-			for _, other := range w.Blocks(nil, mostListed/2) {
-				if other.Blocker != nil && st.mayWant(branchOf(other.Blocker)) {
-					s.want(st, branchOf(other.Blocker))
-				}
-			}
+	if st.unseen == 0 || !s.isSilent(st) {
+		st.unseen = 0
+		return
+	}
+	st.unseen = min(st.unseen, len(s.list))
+	for effort := int64(s.o.slice); effort > 0 && st.unseen > 0; effort-- {
+		st.unseen--
+		if b := s.list[st.unseen]; s.mayWant(st, b) {
+			effort -= b.weight()
+			s.wantIfAwaited(st, b)
 		}
 	}
-	older := max(0, len(st.unwanted)-defaultSlice)
-	for range min(defaultSlice, older) {
-		st.next = (st.next + 1) % older
-		look(st.unwanted[st.next].of.branch)
-	}
-	for _, e := range st.unwanted[older:] {
-		look(e.of.branch)
+	if st.unseen > 0 {
+		s.tendBy(s.now)
+	} else {
+		s.listEnds(st)
 	}
 }
 
-// mayWant reports whether the end of b waits for st, and there is room to list it. A branch that is resumed loses its debts.
-func (st *stream) mayWant(b *branch) bool {
-	m := st.members[b]
-	if m == nil || b.locks == nil || b.mirrored || len(b.debts) == 0 || m.acked >= b.changes || len(st.wanted) >= mostListed/2 {
+// wantIfAwaited also wants the other blockers of the waiter that it finds, since a large branch knows only the calls that are parked on it.
+func (s *shard) wantIfAwaited(st *stream, b *branch) {
+	block, isAwaited := b.locks.Blocking()
+	if !isAwaited {
+		return
+	}
+	blocks, waitsLeft := []locktable.Block{block}, mostListed/2
+	for w := range block.Waiter.Waits {
+		blocks = w.Blocks(blocks, mostListed/2)
+		if waitsLeft--; waitsLeft == 0 {
+			break
+		}
+	}
+	for _, block := range blocks {
+		if block.Blocker != nil && s.mayWant(st, branchOf(block.Blocker)) {
+			s.want(st, branchOf(block.Blocker))
+		}
+	}
+}
+
+// mayWant reports whether the end of b waits for st, and there is room to list it.
+func (s *shard) mayWant(st *stream, b *branch) bool {
+	if s.state != serving || b.locks == nil || !b.abandoned && !b.isEnding() || !st.hasRoomForAwaited() {
 		return false
 	}
-	return !slices.ContainsFunc(st.wanted, func(e end) bool { return e.of == m && e.changes == b.changes })
+	m := st.members[b]
+	return m != nil && max(m.acked, m.wanted) < b.changes
 }
 
 // want queues the head of b if that was put off, or a copy could pass the listed entry and still keep b.
 func (s *shard) want(st *stream, b *branch) {
-	s.freshen(st, st.members[b])
-	st.wanted = append(st.wanted, st.endOf(st.members[b]))
+	m := st.members[b]
+	if !b.isEnding() {
+		s.condemn(b, nil, "its client was silent while others waited for its locks", false)
+	}
+	s.freshen(st, m)
+	st.noteEnd(m)
 }
 
 // ended returns what Record.Ended should be.

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"slices"
 	"testing"
 
 	"rowlock/internal/core/keyspace"
@@ -63,7 +64,7 @@ func TestAnEndThatIsStillListedSparesALaterBranchOfItsTransaction(t *testing.T) 
 }
 
 func TestABranchThatWasResumedIsNotListedAsEnded(t *testing.T) {
-	for _, next := range []*wire.Request{{Op: wire.Op_PING}, {Op: wire.Op_MIRROR, Txn: 2}, durable(lockOf(2, 2, 20))} {
+	for _, next := range []*wire.Request{{Op: wire.Op_PING}, {Op: wire.Op_MIRROR, Txn: 2}, lockOf(2, 2, 20), durable(lockOf(2, 2, 20))} {
 		s, p, b := newPreparedPair(t)
 		b.deaf = true
 		s.pass(2 * wire.DefaultLease)
@@ -79,7 +80,6 @@ func TestABranchThatWasResumedIsNotListedAsEnded(t *testing.T) {
 }
 
 func TestABranchThatIsResumedBeforeItsEndIsWrittenOutlivesItsOwner(t *testing.T) {
-	suite.KnownIssue(t)
 	s, p, b := newPreparedPair(t)
 	other := s.nodes[0].connect(2)
 	other.waits(lockOf(1, 1, 2))
@@ -92,6 +92,22 @@ func TestABranchThatIsResumedBeforeItsEndIsWrittenOutlivesItsOwner(t *testing.T)
 	s.pass(2*standbyPatience, p, other)
 	s.failover()
 	b.wantLost(1, []uint64{1, 2, 3}, lost...)
+}
+
+func TestAResumeDoesNotHoldUpAnEndThatIsToBeListed(t *testing.T) {
+	s, p, b := newPreparedPair(t)
+	other := s.nodes[0].connect(2)
+	call := other.waits(lockOf(1, 1, 2))
+	b.deaf, s.noEtcd = true, true
+	s.pass(2*wire.DefaultLease, other)
+	p = p.reconnect()
+	if lost := p.ok(resumeOf(1, 2, 3)).Lost; !slices.Equal(lost, []uint64{2}) {
+		t.Errorf("%v are lost, want just the one that is waited for", lost)
+	}
+	s.pass(standbyPatience, p, other)
+	other.wantGranted(call, false)
+	s.restoreEtcd()
+	other.wantGranted(call, true)
 }
 
 // releaseMany has the owner stop hearing its standby, and then releases so many mirrored transactions that nobody waits for. The first is 4, and each has its number for a key.
@@ -126,8 +142,37 @@ func TestAReleaseThatOthersWaitForPassesASilentStandbyThoughLockMemoryIsFull(t *
 	}
 }
 
+func TestAFullOwnerKeepsTheLinkOfThousandsOfReleasesBehindASilentStandby(t *testing.T) {
+	const count = 2 * unchargedDebts / debtBytes
+	s, a, b := newPair(t)
+	p, other := a.connect(1), a.connect(2)
+	s.ok(p, durable(lockOf(1, 1, 1)))
+	call := other.waits(lockOf(1, 1, 1))
+	if s.releaseMany(p, count, true); !p.session.Open() {
+		t.Fatal("the link has been refused")
+	}
+	p.send(releaseOf(1))
+	if s.pass(standbyPatience, p, other); other.answer(call) == nil {
+		t.Fatal("the call still waits")
+	}
+	s.failover()
+	b.wantLost(1, []uint64{1}, 1)
+}
+
+func TestAReleasePassesASilentStandbyThoughItsClientHasYetToRepeatIt(t *testing.T) {
+	s, p, b := newPreparedPair(t)
+	other := s.nodes[0].connect(2)
+	call := other.waits(lockOf(1, 1, 2))
+	b.deaf = true
+	p.send(releaseOf(2))
+	p = p.reconnect()
+	p.ok(resumeOf(1, 2, 3))
+	s.pass(standbyPatience, p, other)
+	s.ok(p, releaseOf(2))
+	other.wantGranted(call, true)
+}
+
 func TestALateWaiterPassesASilentStandbyInTimeAmidThousandsOfReleases(t *testing.T) {
-	suite.KnownIssue(t)
 	s, a, _ := newPair(t)
 	p, other := a.connect(1), a.connect(2)
 	s.releaseMany(p, 20*defaultSlice, false)
@@ -191,5 +236,7 @@ func TestVeryManyVictimsBehindASilentStandbyCostNeitherItNorTime(t *testing.T) {
 		if s.wantStandby("B"); !freed {
 			t.Error("the victim still has its key")
 		}
+		s.failover()
+		s.nodes[1].wantLost(1, []uint64{mostListed + 1, mostListed + 2}, mostListed+1)
 	}
 }

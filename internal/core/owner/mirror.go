@@ -21,11 +21,12 @@ import (
 // So a copy that is promoted has every answered change of its branches, and no branch whose keys were freed. It may have a key that
 // was being given back, but that request is unanswered, and comes again. A branch that it lacks is reported lost, and so aborted.
 type mirroring struct {
-	mirrored bool
-	changes  uint64 // to it while it was mirrored, with the beginnings and ends of that
-	marked   uint64 // the change by which it was last mirrored
-	debts    []debt
-	unread   Unread // what the replies among those are charged to
+	mirrored  bool
+	abandoned bool   // its client has gone, and its end waits for the standbys
+	changes   uint64 // to it while it was mirrored, with the beginnings and ends of that
+	marked    uint64 // the change by which it was last mirrored
+	debts     []debt
+	unread    Unread // what the replies among those are charged to
 }
 
 // A debt is something to be done once the standbys have so many changes of a branch.

@@ -82,6 +82,7 @@ func (s *shard) tend(now clock.Time) {
 		if s.isDue(st.lookAt) {
 			s.probe(st)
 		}
+		s.findAwaited(st)
 		if st.hasRoom() {
 			s.fill(st)
 		}
@@ -129,7 +130,7 @@ func (s *shard) probe(st *stream) {
 		s.stir()
 	}
 	if st.heed == named && s.isSilent(st) {
-		s.listEnds(st)
+		s.lookForEnds(st)
 	}
 	probe := s.newChanges(st)
 	probe.Probe = true

@@ -71,6 +71,7 @@ type member struct {
 	shed    bool        // the copy has had no room for it
 	lacking bool        // it is shed, or has entered again and is not acknowledged yet
 	acked   uint64      // the copy has so many of branch.changes
+	wanted  uint64      // of those, the latest that is an end for the record to list
 	image   *held.Image // until it has been read
 	behind  []item      // that image
 	stale   bool        // its head has changed, and has yet to be queued
@@ -244,9 +245,7 @@ func (st *stream) putOff(b *branch) bool {
 		return false
 	}
 	if m != nil {
-		if m.stale = true; !b.mirrored {
-			st.noteEnd(m)
-		}
+		m.stale = true
 	}
 	st.left = max(st.left, b.place+1)
 	return true
@@ -270,7 +269,7 @@ func (s *shard) enqueue(st *stream, m *member, e *wire.Entry) {
 	it.of, it.changes = m, m.branch.changes
 	if st.push(it); e.Head.GetMirrored() {
 		s.tellMirrored(st, m.branch)
-	} else if e.Head != nil && m.acked < it.changes {
+	} else if e.Head.GetVerdict() != nil && m.acked < it.changes {
 		st.noteEnd(m)
 	}
 }

@@ -243,6 +243,24 @@ func wantSettlementKept(t *testing.T, hindrances map[string]hindrance) {
 	}
 }
 
+// This bounds the time that a promoted standby can give a client.
+func TestACycleEndsInTimeThoughItsClientDiesAtAPromotion(t *testing.T) {
+	s := newStandoff(holder.DefaultLease)
+	standby := s.etcd.incarnations[s.etcd.shards[s.held].Standby].node
+	s.run(time.Second)
+	s.Crash(&s.ownerOf(s.held).Process, true)
+	s.Partition(s.silent.client.Host, s.ownerOf(s.awaited).Host&^standby.Host, time.Minute)
+	s.silent.lock(s.awaited, keyspace.Exclusive, 1, ignore)
+	bound, outcome := s.Now+wire.CycleBound, s.healthy.outcomeOf(s.held, 1)
+	for served := false; !served; _, served = standby.Owner.Txns(s.held, func(*locktable.Branch) {}) {
+		s.Step()
+	}
+	s.Crash(&s.silent.client.Process, true)
+	if s.run(bound - s.Now); *outcome != nil {
+		t.Errorf("after 2 s, the healthy one's call: %v", *outcome)
+	}
+}
+
 func TestACycleEndsInTimeThoughEachMemberIsCutOffFromTheOwnerThatItAsks(t *testing.T) {
 	d := newBed(1, time.Millisecond)
 	d.nameStandbys()
