@@ -61,6 +61,20 @@ record Checks(String address, Client client, long table) {
     }
   }
 
+  void aBacklogOfWaitingCallsGetsThroughAThinRoute() throws Exception {
+    var threads = Executors.newCachedThreadPool();
+    try (Client far = new Client(List.of(System.getenv("THIN_ROUTE")))) {
+      Options options = PATIENT.deadline(Duration.ofSeconds(30));
+      Callable<Object> refused = () -> kindOf(() -> far.begin(options.lockTimeout(Duration.ofSeconds(2))).lock(table, Mode.SHARED, new long[1000]));
+      Txn holder = far.begin(options);
+      holder.lock(table, Mode.EXCLUSIVE, 0);
+      for (var kind : threads.invokeAll(Collections.nCopies(8, refused))) assert kind.get() == Kind.TIMEOUT;
+      holder.validate();
+    } finally {
+      threads.shutdown();
+    }
+  }
+
   void aDeadlineWithdrawsACall() throws Exception {
     try (Txn txn = client.begin(PATIENT.deadline(Duration.ofMillis(300)))) {
       client.run(PATIENT, holder -> {

@@ -84,6 +84,8 @@ export class Stream<T extends Member> implements LinkEvents {
   #lastTxn = 0;
   #received = 0;
   #silentMs = 0;
+  #restarts = 0; // how often it has left a silent link since the node last caught up
+  #lastResent = 0; // the id of the last command before the latest move
   #cutOffMs = 0;
   #roundTripMs = 0; // at most
   #longestLeaseMs = 0; // since it was last idle
@@ -173,6 +175,8 @@ export class Stream<T extends Member> implements LinkEvents {
 
   #moveTo(link: Link, name: string): void {
     this.#dials.delete(link);
+    if (this.#link) this.#restarts++;
+    this.#lastResent = this.#lastId;
     this.#link?.close();
     this.#roundTripMs = Math.min(this.#roundTripMs || Infinity, performance.now() - link.dialled);
     [this.#link, this.#name, this.#unsent] = [link, name, [...this.#pending.values()]];
@@ -214,6 +218,7 @@ export class Stream<T extends Member> implements LinkEvents {
     if (id === 0) return this.members.get(Number(answer.ended))?.ended(failure!);
     const { txn = 0, sent, end, waiter } = this.#pending.get(id)!, member = this.members.get(txn);
     this.#weightRead = Math.max(this.#weightRead, end);
+    if (id > this.#lastResent) this.#restarts = 0;
     this.#pending.delete(id);
     this.#renewals.delete(id);
     this.#openings.delete(id);
@@ -250,6 +255,7 @@ export class Stream<T extends Member> implements LinkEvents {
   }
 
   #isDialDue(silentMs: number): boolean {
+    if (this.#link && silentMs < this.#restarts * redialAfterMs) return false; // the route may be too thin to carry one frame any sooner
     if (silentMs < patienceMs) return !this.#link || silentMs >= redialAfterMs;
     return this.#silentMs % redialEveryMs === 0 || [...this.members.values()].some(({ leaseMs }) => leaseMs - silentMs <= lastChanceMs);
   }

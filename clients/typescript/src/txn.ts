@@ -44,6 +44,7 @@ enum Stage { begun, asking, holding, prepared }
 
 const timeoutGraceMs = 2000; // beyond the lock timeout, for a silent node. TCP is by then over a cut of a second.
 const releaseWithinMs = 3000; // longer than a failover
+const leaseRanOut = 'its caller was silent for its lease'; // the node gives this reason only if it knows of no loss
 
 /** A transaction. Its calls take effect in the order in which they are made, and several may wait at once. It must be released. */
 export class Txn {
@@ -174,9 +175,10 @@ export class Txn {
     this.#finished ??= this.#finish({ release: { trusted } });
     return (this.#released ??= this.#finished.catch((err: RowlockError) => {
       new Set(this.#names).forEach((name) => this.#terms.keepReleasing({ name, revision: this.#revision }));
-      const why = loss ?? err, outlivesItsNode = this.#stage === Stage.prepared && (why === this.#silence || why === this.#stream.ended);
+      const why = loss ?? err, lostTouch = why === this.#silence || why === this.#stream.ended || why.message.includes(leaseRanOut);
+      const keepsItsLocks = this.#stage === Stage.prepared && lostTouch;
       const lostItsStreamAfterwards = intact && err === this.#stream.ended;
-      throw outlivesItsNode || lostItsStreamAfterwards ? new RowlockError('unavailable', err.message) : why;
+      throw keepsItsLocks || lostItsStreamAfterwards ? new RowlockError('unavailable', err.message) : why;
     }));
   }
 

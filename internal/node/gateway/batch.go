@@ -70,10 +70,7 @@ func (batchCodec) Marshal(message any) ([]byte, error) {
 }
 
 func (batchCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
-	switch m := message.(type) {
-	case *batch:
-		return append(to, m.fields...), nil
-	case *encoded:
+	if m, ok := message.(*encoded); ok {
 		return append(to, *m...), nil
 	}
 	return proto.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))

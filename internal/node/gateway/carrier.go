@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/net/certs"
 	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
@@ -31,23 +32,30 @@ const maxBatchBytes = maxRequestBytes + 1<<10
 // mergeBytes is about how much of the messages that have come together is taken as one batch.
 const mergeBytes = 16 << 10
 
+// A caller whose renewals are behind a backlog hears only signs of life. Without them it would give the connection up, and send all again.
+const (
+	signBytes = 1 << 10               // come between two, so that renewals alone seldom cause one
+	signPause = 10 * time.Millisecond // at least, between two: far below the 0.2 s for which a caller waits
+)
+
 // A carrier is one RPC of Locks.Stream. It greets its caller at once, but one that resumes a stream carries it only from its first message on.
 // So a caller may try several connections together, and choose the first that answers.
 type carrier struct {
-	rpc      *connect.BidiStream[batch, encoded]
-	body     io.ReadCloser
-	in       *bufio.Reader   // of that
-	request  *callers.Charge // the writer's
-	reader   *callers.Charge // takes the turns, and pays for the message that is being read
-	keeper   *callers.Charge // pays for the answers that the caller has yet to receive
-	reading  int64           // what the batch has cost so far
-	message  int             // how many bytes of its latest message have been read
-	stop     context.CancelCauseFunc
-	showLife func() // has a message sent, which may be empty
+	rpc     *connect.BidiStream[batch, encoded]
+	body    io.ReadCloser
+	in      *bufio.Reader   // of that
+	request *callers.Charge // the writer's
+	reader  *callers.Charge // takes the turns, and pays for the message that is being read
+	keeper  *callers.Charge // pays for the answers that the caller has yet to receive
+	reading int64           // what the batch has cost so far
+	message int             // how many bytes of its latest message have been read
+	stop    context.CancelCauseFunc
 
-	stream  *stream // nil if it is passed on to another node
-	due     notify.Signal
-	prodded atomic.Bool // by showLife
+	stream   *stream // nil if it is passed on to another node
+	due      notify.Signal
+	prodded  atomic.Bool // by showLife
+	unsigned int         // bytes that have been read since a sign of life was last due
+	signed   clock.Time  // when the last was given for such bytes
 }
 
 type carrierKey struct{}
@@ -88,14 +96,32 @@ func (c *carrier) Read(p []byte) (int, error) {
 		return 0, exhausted(err)
 	}
 	if c.reading += int64(n) * undecodedByteCost; c.stream != nil {
-		c.stream.hear()
+		c.hear(n)
 	}
 	if c.message += n; c.message > mergeBytes {
 		c.reader.EndTurn()
-		c.showLife()  // or on a slow route the caller would give the connection up, and start the message again
 		c.awaitTurn() // in which to split the message, if it is whole
 	}
 	return n, err
+}
+
+// hear renews the leases, and lets the caller know that its bytes are arriving.
+func (c *carrier) hear(bytes int) {
+	c.stream.hear()
+	if c.unsigned += bytes; c.unsigned < signBytes {
+		return
+	}
+	c.unsigned = 0
+	if now := clock.Now(); now.Sub(c.signed) >= signPause {
+		c.signed = now
+		c.showLife()
+	}
+}
+
+// showLife has a message sent, which may be empty.
+func (c *carrier) showLife() {
+	c.prodded.Store(true)
+	c.due.Send()
 }
 
 func (c *carrier) Close() error { return c.body.Close() }
@@ -121,10 +147,6 @@ func (g *Gateway) carry(ctx context.Context, rpc *connect.BidiStream[batch, enco
 		return status(err)
 	}
 	c.stream.hear()
-	c.showLife = func() {
-		c.prodded.Store(true)
-		c.due.Send()
-	}
 	var writing sync.WaitGroup
 	writing.Go(func() { c.stop(c.write(ctx)) })
 	takesOver := name != ""

@@ -63,7 +63,7 @@ func TestJavaLibrary(t *testing.T) {
 			cmd := command(t, "Checks", string(check[1]), addr, fmt.Sprint(newTable()))
 			cutOff := mockNode(t, true, func(*pb.Command) connect.Code { return connect.CodeUnavailable })
 			granting := mockNode(t, true, func(*pb.Command) connect.Code { return 0 })
-			cmd.Env = append(os.Environ(), "CUT_OFF_NODE="+cutOff, "GRANTING_CUT_OFF_NODE="+granting, "CROWDED_NODE="+mockNode(t, false, refuseTwoTransactions))
+			cmd.Env = append(os.Environ(), "CUT_OFF_NODE="+cutOff, "GRANTING_CUT_OFF_NODE="+granting, "CROWDED_NODE="+mockNode(t, false, refuseTwoTransactions), "THIN_ROUTE="+thinRoute(t))
 			lines := bufio.NewScanner(must(cmd.StdoutPipe())(t))
 			for must(0, cmd.Start())(t); lines.Scan(); {
 				cutAt.Store(new(time.Now().Add(map[string]time.Duration{"cut": 0, "away": time.Hour}[lines.Text()])))

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"rowlock"
 	"rowlock/internal/net/certs"
+	"rowlock/internal/node/callers"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
@@ -47,30 +49,50 @@ func (g *Gateway) relay(ctx context.Context, c *carrier, node, name string) erro
 	}
 	transport, scheme := g.relayTransport()
 	defer transport.CloseIdleConnections()
-	onward := connect.NewClient[batch, encoded](&http.Client{Transport: transport}, scheme+addr+pb.LocksStreamProcedure,
+	bytes := newConduit(transport, c.reader)
+	c.in.Reset(io.TeeReader(c.body, bytes))
+	onward := connect.NewClient[batch, encoded](bytes, scheme+addr+pb.LocksStreamProcedure,
 		connect.WithGRPC(), connect.WithCodec(batchCodec{})).CallBidiStream(ctx)
 	onward.RequestHeader().Set(streamHeader, name)
 	onward.RequestHeader().Set(callerHeader, headerOf(arrivalOf(ctx).who))
 	_ = onward.Send(nil) // only the headers. Receive tells why a Send has failed.
-	context.AfterFunc(ctx, func() { _ = onward.CloseRequest() })
+	context.AfterFunc(ctx, func() { _, _ = bytes.in.Close(), onward.CloseRequest() })
 	return c.passOn(ctx, onward)
 }
 
+// A conduit makes the caller's bytes, as they come, the body of the onward request. A whole message can take longer than a lease.
+type conduit struct {
+	client http.Client
+	in     *io.PipeWriter
+	out    *io.PipeReader
+	reader *callers.Charge // the carrier's
+}
+
+func newConduit(transport http.RoundTripper, reader *callers.Charge) *conduit {
+	out, in := io.Pipe()
+	return &conduit{client: http.Client{Transport: transport}, in: in, out: out, reader: reader}
+}
+
+func (c *conduit) Do(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Body = c.out
+	return c.client.Do(r)
+}
+
+func (c *conduit) Write(p []byte) (int, error) {
+	c.reader.EndTurn()   // the other node may be slow
+	_, _ = c.in.Write(p) // the answers tell why it has failed
+	return len(p), nil
+}
+
 func (c *carrier) passOn(ctx context.Context, onward *connect.BidiStreamForClient[batch, encoded]) error {
-	var sending sync.Mutex
-	send := func(answers *encoded) error {
-		sending.Lock()
-		defer sending.Unlock()
-		return c.rpc.Send(answers)
-	}
-	c.showLife = func() { _ = send(&encoded{}) } // the next read fails too
 	defer onward.CloseResponse()
 	pass := func() error {
 		answers, err := onward.Receive()
 		if err != nil {
 			return err
 		}
-		return send(answers)
+		return c.rpc.Send(answers)
 	}
 	silent := time.AfterFunc(dialWithin, func() { c.stop(fmt.Errorf("%w: the stream's node does not answer", rowlock.ErrUnavailable)) })
 	err := pass() // the greeting
@@ -85,10 +107,9 @@ func (c *carrier) passOn(ctx context.Context, onward *connect.BidiStreamForClien
 		}
 		c.stop(err)
 	})
-	c.stop(c.read(func(b *batch) error {
+	c.stop(c.read(func(*batch) error { // it has been passed on, and is read only so that its caller pays for it
 		c.reader.TakeTurn()
 		c.reader.EndTurn()
-		_ = onward.Send(b)
 		return nil
 	}))
 	writing.Wait()

@@ -238,6 +238,7 @@ func (s *session) reap() {
 		s.mu.Unlock()
 		return
 	}
+	// The TypeScript library knows this cause, which costs a prepared transaction no lock, by its words.
 	cause := s.forfeit(fmt.Errorf("%w: its caller was silent for its lease of %v", rowlock.ErrAborted, s.lease))
 	asked := s.interest == releasing
 	s.mu.Unlock()

@@ -109,3 +109,19 @@ func TestATypeScriptAttachThatWasGivenUpLeavesTheTransactionToItsRepeat(t *testi
 		}
 		console.log('ok');`)
 }
+
+func TestATypeScriptReleaseAfterAPauseReportsNoLossOfPreparedLocks(t *testing.T) {
+	t.Parallel()
+	for name, wait := range map[string]string{"at once": "", "after the verdict": "while (!txn.signal.aborted) await sleep(10);"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			balanced(t, []int{0}, `
+				const failure = await client.run(async (txn) => {
+				  await lock(txn, 1);
+				  await txn.prepare('xid ' + table);
+				  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 5000);`+wait+`
+				}, { leaseMs: 3000 }).catch((err) => err);
+				console.log(failure.name === 'ReleaseError' && !failure.aborted ? 'ok' : 'aborted: ' + failure.message);`)
+		})
+	}
+}

@@ -55,6 +55,8 @@ final class Stream {
   private String name = "";
   private long lastId, lastTxn, received, renewals;
   private long nowMs, heardAtMs; // this clock stands still while the stream is idle
+  private int restarts; // how often it has left a silent link since the node last caught up
+  private long lastResent; // the id of the last command before the latest move
   private boolean cutOff; // the node last said that it is, from its cluster
   private long cutOffMs;
   private long longestLeaseMs; // since it was last idle
@@ -164,7 +166,11 @@ final class Stream {
   }
 
   private void moveTo(Link next, String named) {
-    if (link != null) link.close();
+    if (link != null) {
+      link.close();
+      restarts++;
+    }
+    lastResent = lastId;
     link = next;
     name = named;
     unsent.clear();
@@ -191,6 +197,7 @@ final class Stream {
     Txn txn = members.get(sent == null ? answer.getEnded() : sent.command.getTxn());
     if (txn != null && failure != null && (sent == null || failure.endsTransaction())) txn.end(failure);
     if (sent == null) return; // it was a verdict
+    if (answer.getId() > lastResent) restarts = 0;
     if (txn != null) txn.trust(sent.sent, answer.getTrustMs());
     if (sent.command.hasRenew()) renewals--;
     for (int i = 0; i < answer.getRenewedCount(); i++) {
@@ -224,7 +231,8 @@ final class Stream {
       renew();
       closeDials(nowMs - GIVE_UP_AFTER_MS);
       long everyMs = silentMs < AWAY_AFTER_MS || aLeaseEndsBy(silentMs + LAST_CHANCE_MS) ? REDIAL_EVERY_MS : AWAY_AFTER_MS;
-      if (silentMs % everyMs == 0 && (silentMs > 0 || link == null)) dial();
+      long bearableMs = Math.max(1, restarts) * REDIAL_EVERY_MS; // the route may be too thin to carry one frame any sooner
+      if (silentMs % everyMs == 0 && (silentMs >= bearableMs || link == null)) dial();
       if (silentMs > 0 || stranded()) List.copyOf(members.values()).forEach(txn -> txn.bear(silentMs, stranded()));
     }
     if (silentMs >= GIVE_UP_AFTER_MS) giveUp(silentMs);
