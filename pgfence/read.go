@@ -23,6 +23,9 @@ var ErrNoRow = errors.New("pgfence: no such row")
 //
 // Pass a pool or a connection, so that the stamps commit at once. A transaction is as safe, but then a process that
 // is paused keeps PostgreSQL's own locks on the rows.
+//
+// Do pass the transaction that will write, if that is REPEATABLE READ or SERIALIZABLE and has already run a statement.
+// It cannot see a stamp that commits later, so its write would fail with SQLSTATE 40001 at every attempt.
 func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Grant, ids []ID, columns string, scan pgx.RowToFunc[Row]) ([]Row, Stamp[ID], error) {
 	s, err := t.stampFor(grant, ids)
 	if err != nil {

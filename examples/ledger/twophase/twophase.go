@@ -102,8 +102,11 @@ func (tx *Tx) Send(ctx context.Context, server int, batch *pgx.Batch) (err error
 	return tx.parts[server].SendBatch(ctx, batch).Close()
 }
 
+// begin overrides the server's default. At a stricter level, a part could not write what another connection has changed since its first statement.
+const begin = "begin isolation level read committed"
+
 func afterBegin(batch *pgx.Batch) *pgx.Batch {
-	return &pgx.Batch{QueuedQueries: append([]*pgx.QueuedQuery{{SQL: "begin"}}, batch.QueuedQueries...)}
+	return &pgx.Batch{QueuedQueries: append([]*pgx.QueuedQuery{{SQL: begin}}, batch.QueuedQueries...)}
 }
 
 // AtCommit returns a batch that will be sent to a server together with the end of its part.
@@ -112,9 +115,11 @@ func (tx *Tx) AtCommit(server int) *pgx.Batch { return &tx.last[server] }
 
 // end sends the last statements of a part. It keeps the connection: statements that wait for a prepared
 // part's rows could use up the pool, and leave none to finish it with.
-func (tx *Tx) end(ctx context.Context, server int, sql string) error {
-	tx.last[server].Queue("select") // fails if an earlier statement has: sql would roll back and report no error
-	tx.last[server].Queue(sql)
+func (tx *Tx) end(ctx context.Context, server int, statements ...string) error {
+	tx.last[server].Queue("select") // fails if an earlier statement has: the next would roll back and report no error
+	for _, sql := range statements {
+		tx.last[server].Queue(sql)
+	}
 	return tx.parts[server].SendBatch(ctx, &tx.last[server]).Close()
 }
 
@@ -122,7 +127,10 @@ func (tx *Tx) end(ctx context.Context, server int, sql string) error {
 func (tx *Tx) finishPrepared(ctx context.Context, prepared []int, committed bool) {
 	var left []int
 	for _, server := range prepared {
-		if conn := tx.parts[server]; conn == nil || finish(ctx, conn, tx.attempt, committed) != nil {
+		var batch pgx.Batch
+		batch.Queue("rollback") // of the empty transaction that has kept the connection
+		batch.Queue(finishing(tx.attempt, committed))
+		if conn := tx.parts[server]; conn == nil || conn.SendBatch(ctx, &batch).Close() != nil {
 			left = append(left, server)
 		}
 	}
@@ -146,7 +154,7 @@ func (tx *Tx) rollBack(ctx context.Context) {
 }
 
 // connect takes every connection that the commit needs, before its statements lock a row. It takes them in the servers' order,
-// or two attempts could each have the last one that the other needs.
+// or two attempts could each have the last one that the other needs. A pooler such as PgBouncer gives one only to an open transaction.
 func (tx *Tx) connect(ctx context.Context) (err error) {
 	for server, conn := range tx.parts {
 		needed := server == tx.home || tx.last[server].Len() > 0
@@ -157,17 +165,19 @@ func (tx *Tx) connect(ctx context.Context) (err error) {
 			if tx.parts[server], err = tx.servers[server].Acquire(ctx); err != nil {
 				return err
 			}
-			tx.last[server] = *afterBegin(&tx.last[server])
+			if _, err = tx.parts[server].Exec(ctx, begin); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// prepare returns the servers that may have a prepared part.
+// prepare returns the servers that may have a prepared part. An empty transaction follows each, or a pooler would take the connection back.
 func (tx *Tx) prepare(ctx context.Context) (prepared []int, err error) {
 	for server, conn := range tx.parts {
 		if err == nil && server != tx.home && conn != nil {
-			prepared, err = append(prepared, server), tx.end(ctx, server, "prepare transaction '"+tx.attempt+"'")
+			prepared, err = append(prepared, server), tx.end(ctx, server, "prepare transaction '"+tx.attempt+"'", begin)
 		}
 	}
 	return prepared, err
@@ -207,17 +217,15 @@ func (s Servers) decide(ctx context.Context, home int, attempt string) (committe
 	return committed && err == nil, err
 }
 
-// An executor is a pool or one of its connections.
-type executor interface {
-	Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error)
+func finishing(attempt string, committed bool) (sql string) {
+	if committed {
+		return "commit prepared '" + attempt + "'"
+	}
+	return "rollback prepared '" + attempt + "'"
 }
 
-func finish(ctx context.Context, server executor, attempt string, committed bool) error {
-	verb := "rollback"
-	if committed {
-		verb = "commit"
-	}
-	_, err := server.Exec(ctx, verb+" prepared '"+attempt+"'")
+func finish(ctx context.Context, server *pgxpool.Pool, attempt string, committed bool) error {
+	_, err := server.Exec(ctx, finishing(attempt, committed))
 	return err
 }
 
