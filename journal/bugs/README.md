@@ -11,6 +11,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A REPEATABLE READ transaction cannot write under a stamp that the pool made after it began](a-repeatable-read-cannot-write-under-a-later-stamp.md) |
+|  | [A full owner lists no release behind a silent standby](a-full-owner-lists-no-release.md) |
 |  | [A flipped bit outside a record's checksum splits etcd, on macOS](a-flipped-bit-outside-a-records-checksum-splits-etcd.md) |
 |  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
@@ -97,6 +99,11 @@ These are fixed.
 |  | [An external etcd of 3df8beb was not upgraded by nodes with empty folders](an-old-external-etcd-needed-a-folder.md) |
 |  | [`certs ca --next` ruined a bundle that had no last newline](the-next-ca-ruined-a-bundle.md) |
 |  | [A retry's timeout blamed a holder that had gone](a-retry-blamed-a-holder-that-had-gone.md) |
+|  | [On a thin route, TypeScript and Java sent their waiting calls again for ever](a-stream-on-a-thin-route-sent-its-backlog-for-ever.md) |
+|  | [A long message through another node cost a stream its leases](a-long-message-through-another-node-cost-a-stream-its-leases.md) |
+|  | [After a pause, a TypeScript release said that prepared locks were lost](a-typescript-release-said-that-prepared-locks-were-lost.md) |
+|  | [The ledger's payments starved PgBouncer's pool](the-ledgers-payments-starved-pgbouncer.md) |
+|  | [A single Release whose deadline had passed on arrival freed nothing](a-release-past-its-deadline-freed-nothing.md) |
 |  | [A line end in a cluster's name founded a cluster that never served](a-line-end-in-a-clusters-name-founded-a-dead-cluster.md) |
 |  | [A CRL in `ca.crt` stopped every member of etcd](a-crl-in-the-bundle-stopped-etcd.md) |
 |  | [A node took up a certificate without server auth](a-node-took-up-a-certificate-without-server-auth.md) |

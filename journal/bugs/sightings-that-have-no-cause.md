@@ -29,3 +29,10 @@ An `Attach` that is cut short by `Close` may say `ErrAborted` of a whole transac
 
 **In CI at cdfc2c1b, under the race detector and beside six other lanes.** `TestASilentClientLosesJustTheLocksThatAHolderWaitsFor` once granted a newcomer the lock of a silent client. By the code, a newcomer's wait counts once its own client has been quiet for a moment. 200 more runs without the detector passed.
 `TestATransactionMayHaveOnlySoManyCallsWaiting` once lost its lease as 65,536 calls returned together, in the process that is also its node. Neither is traced. Both are unchanged, and their lane now runs by itself.
+
+**Leads from a model-run reading of the clients at de84848f, not tried.**
+
+- A late copy of a `Prepare` that was refused with `INVALID_ARGUMENT` may still succeed. Only rollbacks remember refusals.
+- Java does not count part of a long answer as a sign of life, as TypeScript does. Its `TIMEOUT` says that nothing changed, though a grant can win the race with `Options.deadline`.
+- A node that has never passed a stream on has no addresses to fall back on while etcd is away.
+- `twophase.Transient` does not know PgBouncer's 08P01, so transfers may fail instead of being retried while a database restarts.

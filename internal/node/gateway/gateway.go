@@ -83,7 +83,7 @@ func New(config Config) *Gateway {
 func (g *Gateway) Mount(mux *http.ServeMux) {
 	// A compressed request could cost any amount, so none is taken.
 	limits := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(reserveWhileWaiting)))
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(reserveWhileWaiting), connect.UnaryInterceptorFunc(service{Gateway: g}.releaseHoweverLate)))
 	options := connect.WithHandlerOptions(limits, connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	mount := func(path string, h http.Handler) { mux.Handle(path, g.named(chargeBody(h))) }
 	path, locks := pb.NewLocksHandler(service{Gateway: g}, options)

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"connectrpc.com/connect"
+
 	"rowlock"
 	"rowlock/internal/clock"
 	"rowlock/internal/net/wire"
@@ -234,4 +236,16 @@ func (g service) Release(ctx context.Context, r *pb.ReleaseRequest) (*pb.Release
 		err = nil
 	}
 	return &pb.ReleaseResponse{}, status(err)
+}
+
+// releaseHoweverLate goes round the library's handler, which drops a request whose deadline has passed.
+func (g service) releaseHoweverLate(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, r connect.AnyRequest) (connect.AnyResponse, error) {
+		asked, isRelease := r.Any().(*pb.ReleaseRequest)
+		if !isRelease {
+			return next(ctx, r)
+		}
+		released, err := g.Release(ctx, asked)
+		return connect.NewResponse(released), err
+	}
 }

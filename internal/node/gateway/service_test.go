@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -425,4 +426,17 @@ func TestAnUnlockThatIsRefusedFreesNothing(t *testing.T) {
 	if !held(t, native(t, shared), table, 1) {
 		t.Fatal("the Unlock was refused as invalid, and yet another can lock key 1. Validate says:", second(locks.Validate(soon(t), &pb.ValidateRequest{Txn: txn})))
 	}
+}
+
+func TestAReleaseIsDoneThoughItsDeadlineHasPassedOnArrival(t *testing.T) {
+	t.Parallel()
+	locks, table := sharedLocks(t), newTable()
+	txn := begin(t, locks, minute)
+	must(locks.Lock(soon(t), exclusive(txn, table, 1)))(t)
+	url := "http://" + shared.Nodes()[0].HTTP + pb.LocksReleaseProcedure
+	late := must(http.NewRequestWithContext(soon(t), http.MethodPost, url, strings.NewReader(`{"txn": "`+txn+`"}`)))(t)
+	late.Header = http.Header{"Content-Type": {"application/json"}, "Connect-Timeout-Ms": {"0"}}
+	must(h2c(t).Do(late))(t).Body.Close()
+	rival(t, native(t, shared).Begin(), table, 1)()
+	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn}))(t)
 }
