@@ -74,3 +74,4 @@ A second model read the changes that have a verdict here, and ran four of them.
 | `TestAHolderInABacklogHoldsNobodyUp` wants the holder's call granted, where it wanted `ErrYield` (rule 22.2). | Stricter. The waiter has the same 20 ms. |
 | `TestInACrowdACallReservesOnlyWhatStopsItAndStillGetsThrough` has its crowd at the call's own key, and not at another (rule 4.6). | The same assertions. Its former scene must now reserve all keys, which another test requires. |
 | `TestABranchThatWasResumedIsNotListedAsEnded` has one more case, and `TestVeryManyVictimsBehindASilentStandbyCostNeitherItNorTime` also asks that a bystander outlives a failover. | Stricter. |
+| `TestAStreamWhoseCallerNeverAcknowledgesIsEnded` took each message for an answer, and failed in 4 runs of 20 once [the node showed life while it reads](bugs/a-stream-on-a-thin-route-sent-its-backlog-for-ever.md). It now counts only messages that have answers, up to the same 80. | Not yet checked by another. |

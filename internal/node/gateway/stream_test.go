@@ -87,6 +87,15 @@ func (s *streamer) await(id uint64) *pb.Answer {
 	return s.answers[id]
 }
 
+// ignoreAnswer waits for a message that is more than a sign of life, and never acknowledges it.
+func (s *streamer) ignoreAnswer() error {
+	for {
+		if message, err := s.rpc.Receive(); err != nil || len(message.Answers) > 0 {
+			return err
+		}
+	}
+}
+
 // do sends one batch, which must all succeed, and returns the last answer.
 func (s *streamer) do(commands ...*pb.Command) (last *pb.Answer) {
 	s.t.Helper()
@@ -374,7 +383,7 @@ func TestAStreamWhoseCallerNeverAcknowledgesIsEnded(t *testing.T) {
 	long := func(b byte) *pb.Key { return &pb.Key{Bytes: slices.Repeat([]byte{b}, 1024)} }
 	s.do(lockIn(1, newTable(), 1), &pb.Command{Txn: 1, Request: &pb.Command_LockRange{LockRange: &pb.LockRangeRequest{Table: table, Mode: pb.Mode_EXCLUSIVE, Lo: long(1), Hi: long(3)}}})
 	all := &pb.LockAllRequest{Requests: slices.Repeat([]*pb.TableKeys{{Table: table, Mode: pb.Mode_EXCLUSIVE, Keys: []*pb.Key{{Bytes: []byte{}}}}}, 250)} // its answer has 0.5 MiB
-	for err := error(nil); err == nil; _, err = s.rpc.Receive() {
+	for err := error(nil); err == nil; err = s.ignoreAnswer() {
 		if s.send(&pb.Command{Txn: 1, Request: &pb.Command_LockAll{LockAll: all}}) > 80 {
 			t.Fatal("the node keeps more answers than it has memory")
 		}
