@@ -221,6 +221,7 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 | [thin-links](thin-links.md) | what a call costs an owner with 200 clients: five packets, and no monitor thread |
 | [handshake-storms](handshake-storms.md) | do not dial a node again while it has yet to answer |
 | [dial-storms](dial-storms.md) | dial a slow node quickly only while a lease can be saved |
+| [redialling-in-time](redialling-in-time.md) | keep those rules: each other one mends one fault and fails in another |
 | [runs-at-scale](runs-at-scale.md) | 220 machines: more credit does not help, and the database splits its tables |
 | [earlier-runs-at-scale](earlier-runs-at-scale.md) | history: 200 machines, the soaks, and the first test of scaling |
 | [runs-of-the-second-core](runs-of-the-second-core.md) | history: its figures against the first version and the peers, and its failovers on separate machines |

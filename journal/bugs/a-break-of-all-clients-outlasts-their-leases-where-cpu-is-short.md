@@ -24,6 +24,8 @@ Any fixed lease meets such an n·c, and rule 12 keeps the default under 2 s. Ren
 
 **Cost.** None.
 
-**Test.** `TestABreakOfAllClientsOfASlowOwnerLosesNothing` and `TestNorDoesOneOfMoreClientsThanItCanAcceptInTime` in `lab/sim/world/flood_test.go`.
+**Test.** `TestABreakOfAllClientsOfASlowOwnerLosesNothing` in `lab/sim/world/flood_test.go`.
+
+**Also tried,** [with these figures](../redialling-in-time.md). With a `HELLO` that does not wait for the node's greeting, 200 simulated clients made 220 connections in place of 2,007, and lost nothing. But a real break beyond a proxy then aborted 7 clients of 40. A pause of 0.2 s after an accepted attempt still lost 193 of the 200. With a lease of 1.85 s for everyone it lost none, but that lets a deaf client hold up others for over 2 s. No rule saved all of 300.
 
 **A draft** is described with [the break on a long route](a-break-on-a-long-route-outlasts-the-lease.md).

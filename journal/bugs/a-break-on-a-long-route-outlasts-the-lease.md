@@ -35,4 +35,6 @@ That comes before it can hear again if R is over 0.4 s, and clients are served o
 
 **Test.** `TestABreakOnALongRouteLosesNothing` in `lab/sim/world/route_test.go`.
 
+**Also tried,** [with these figures](../redialling-in-time.md). A `HELLO` that does not wait for the node's greeting passes the marked test. With the lease stretched at any distance too, no simulated holder lost its lock at 220 ms, against nine of ten, but six still did at 260 ms. It was not kept: on real processes a break of 0.95 s beyond a proxy then aborted 7 clients of 40, against none. The stretch alone still fails the test.
+
 **A draft.** [A patch](../figures/outliving-a-lease.patch) keeps the locks that nobody wants for 10 s beyond their lease, and mends this case for those. It lacks its hooks in the owner's `branch.go` and `epoch.go`, weakens rule 17.8, and has not been tried beside [the rule for silent clients](../silent-clients.md).

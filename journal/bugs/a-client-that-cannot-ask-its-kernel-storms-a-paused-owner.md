@@ -23,6 +23,8 @@ The trial on the thin path was run again, with clients that did not ask their ke
 
 The last rule would leave only 70 ms of the lease after some breaks of just under a second.
 
+**Also tried,** [with these figures](../redialling-in-time.md). If no attempt is made beside one that has been accepted, ten clients dial ten times, as the marked test asks. But a break of 0.95 s beyond a proxy then aborted 40 clients of 40, and the thin path still lost its settlement in three runs of three. So it is the early dial that does the harm. Waiting for the second lost it in none of three, but dials of 0.5 s then aborted 40 of 40. With a lease of 1.85 s for everyone they aborted none, but that lets a deaf client hold up others for over 2 s.
+
 **Cost.** If the accepted attempt leads nowhere, as through a proxy during a break, the next comes up to 0.4 s later.
 
 **Test.** `TestClientsWithWrappedConnectionsDoNotStormAPausedOwner` and `TestAWrappedConnectionIsReplacedInTimeThoughTheDialIsSlow` in `dial_linux_test.go`, and `TestWithoutAKernelToAskAttemptsAreFewOnceOneIsAccepted` in `internal/client/driver/dial_test.go`. `TestClientsWithWrappedConnectionsDialAPausedOwnerAtMostOnce` shows what is open: ten clients dial 30 times.

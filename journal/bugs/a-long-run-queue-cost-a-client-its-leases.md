@@ -15,4 +15,16 @@ Connections from `WithDialer`, and those on other systems than Linux, still wait
 
 **Still open.** The fix leaves out `WithDialer`, and all systems but Linux. `TestAClientWithADialerKeepsItsLeaseThroughALongRunQueue` in `clustertest` shows that, and is marked as expected to fail.
 
+**Tried, and not kept.** Ten clients with a dialer shared one core with 3 s of work, in three model-run trials of each rule. [A patch](../figures/redialling-in-time.patch) on 35068fe6 has the rules and the trial.
+
+| rule | locks lost of 30, on bare connections | on wrapped ones | a call when all is calm |
+| --- | --- | --- | --- |
+| as it is | 30 | 30 | 0.06 to 0.15 ms |
+| `group`: a dialer's sockets are read like the client's own | 0 | 30 | 0.05 to 0.12 ms |
+| `deadline`: a deadline wakes the reader every 5 ms | 29 | 19 | 0.05 to 0.12 ms |
+| `poll`: the reader sleeps for a tick, and then reads for 0.1 ms | 3 | 0 | 8 to 20 ms |
+
+The first takes the socket away and closes the dialer's connection, which its caller could then neither watch nor close. It does nothing for a tunnel, or on other systems.
+A deadline mostly comes too late, since the reply has already put the reader at the back of the queue. Only a reader that hardly ever waits for its socket escapes that, and then every call waits for a timer.
+
 **A draft** is described with [the break on a long route](a-break-on-a-long-route-outlasts-the-lease.md).

@@ -12,4 +12,6 @@ Ids: none (found later). State: open.
 
 **Test.** `TestAConnectionThatDiesBehindAProxyIsReplacedInTimeThoughTheDialIsSlow` in `dial_linux_test.go`.
 
+**Also tried,** [with these figures](../redialling-in-time.md). Dials of 0.5 s abort 40 clients of 40. With a first attempt 0.2 s sooner that was 15, and with one after 0.6 s it was none. But under either, 200 clients stormed a paused owner on a thin path in three runs of three, against one of four. A lease of 1.85 s for everyone also aborted none, but lets a deaf client hold up others for over 2 s.
+
 **A draft** is described with [the break on a long route](a-break-on-a-long-route-outlasts-the-lease.md).
