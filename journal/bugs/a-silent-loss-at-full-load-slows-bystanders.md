@@ -34,4 +34,4 @@ At 40,000 a second on 16 quiet cores the worst second was then 3 to 5.4 times th
 
 **Still open.** The calm p99 has fallen since. [On 32 cores](../pacing-a-pile.md#measured-again) the worst second is 4 to 13 times that at 40,000 or 50,000 a second from one process, which is 5 to 19 ms. A machine that is nine tenths busy before the fault may not work the pile off while that load lasts. [A rolling restart](a-rolling-restart-at-full-load-refuses-calls.md) has met that too.
 
-**Test.** `TestAPileTakesOnlyWhatItsHeirHasToSpare` in `lab/sim/world/pile_test.go`, and `TestABusyShardsStandbyIsTheLeastBusyNode`. The open case has none: it is a matter of time, on more cores than a test has.
+**Test.** `TestAPileTakesOnlyWhatItsHeirHasToSpare` in `lab/sim/world/pile_test.go`, and `TestABusyShardsStandbyIsTheLeastBusyNode`. `TestTheLossOfABusyOwnerHardlySlowsItsHeirsOtherTables`, beside the first, is marked as expected to fail. Its heir ends up four fifths busy, and the bystanders' p99 goes from 1.0 ms to 10 and 11 ms for two seconds. That shows the heir's part only, since the simulator has no collector.

@@ -12,7 +12,7 @@ Ids: none (found later). State: fixed where the ranges share a span, otherwise o
 
 **Test.** `TestAWritersCallCostsNoMoreUnderThousandsOfReadersRanges` in `internal/core/locktable/convoy_test.go` shows the cost.
 
-**In the third core.** The call itself is quick: 5 µs under 15,000 ranges (`BenchmarkWriterAmongReaders`). But each wanted key then gets an edge to every range over it, so 1,000 writers of different keys under 10,000 ranges make 10M edges. A searcher has room for 4M, and drops the owner's feed, as it did in the simulated world. The owner then reports all of it again. On real processes and busy cores, other transactions' cycles through that owner took up to 1 s, where they take 10 ms. Its clients had long leases, so whether the default one lasts was not shown. It has no marked test. A fix would let ranges that cover the same keys share a vertex.
+**In the third core.** The call itself is quick: 5 µs under 15,000 ranges (`BenchmarkWriterAmongReaders`). But each wanted key then gets an edge to every range over it, so 1,000 writers of different keys under 10,000 ranges make 10M edges. A searcher has room for 4M, and drops the owner's feed, as it did in the simulated world. The owner then reports all of it again. On real processes and busy cores, other transactions' cycles through that owner took up to 1 s, where they take 10 ms. Its clients had long leases, so whether the default one lasts was not shown. A fix would let ranges that cover the same keys share a vertex.
 
 **Covers.** Claims under 64 ranges or more now share one vertex for the ranges that cover a common span (`edges/cover.go`). Under equal ranges the 10M edges are 12,000 (`BenchmarkWritersUnderRanges`, `TestWritersUnderManyReadersRangesShareTheirEdges`). Each new key still asks every holder once, in slices, so that benchmark takes 2 s on a busy core.
 
@@ -20,3 +20,4 @@ The span was at first guessed from the first 64 ranges, which failed where their
 500 writers among 1,000 sliding ranges then have 41,500 edges in either order, where each having its own would make 250,000 (`TestWritersAmongTheEndsOfReadersRangesShareMostEdges`).
 
 **Still open.** A key keeps an edge to each range that ends in its span, which is up to one in thirty. By that count, a searcher is full at somewhat over 10,000 writers among 10,000 ranges. Covers within covers would remove the product.
+`TestEdgesDoNotGrowWithWritersTimesTheRangesThatEndAmongThem` in `internal/core/deadlock` shows the growth, and is marked as expected to fail: 500 of each have 22,000 edges, and 2,000 have 136,000. With 4,000 they had 407,000. It does not fill a searcher.

@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // soon is time enough for a holder's wait to be reported to the first searcher.
@@ -562,5 +563,28 @@ func TestWritersAmongTheEndsOfReadersRangesShareMostEdges(t *testing.T) {
 			r.wantVictims(r.txns[readers+writers/2])
 			r.finish()
 		})
+	}
+}
+
+// Edges that grow with the product of the two fill a searcher at somewhat over 10,000 of each, which would take a test a gigabyte.
+// The bound leaves room for n log n.
+func TestEdgesDoNotGrowWithWritersTimesTheRangesThatEndAmongThem(t *testing.T) {
+	suite.KnownIssue(t)
+	suite.Long(t)
+	edgesOf := func(n int) int {
+		r := newRig(t, setup{shards: 2})
+		for i := range n {
+			r.lock(r.begin(), 0, span(keyspace.Shared, i, i+n))
+		}
+		for i := range n {
+			writer := r.begin()
+			r.lock(writer, 1, write(i))
+			r.lock(writer, 0, write(2*i))
+		}
+		r.run(time.Second)
+		return r.searchers[0].Counts().Edges
+	}
+	if few, many := edgesOf(500), edgesOf(2000); many > 5*few {
+		t.Errorf("500 of each have %d edges, and four times as many have %d", few, many)
 	}
 }

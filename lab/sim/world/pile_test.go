@@ -11,6 +11,7 @@ import (
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
+	"rowlock/lab/suite"
 )
 
 // keepLocking has four clients begin a transaction every gap, which takes a key of its own in each table. It notes how long each took.
@@ -33,6 +34,19 @@ func (d *bed) keepLocking(gap, length time.Duration, took *[]time.Duration, tabl
 	}
 }
 
+// shardsBeside returns a shard that the given one's standby owns, and one of a third node.
+func (d *bed) shardsBeside(given int) (heirs, other int) {
+	lost, heirs, other := d.Record(given), -1, -1
+	for shard := range 64 {
+		if owner := d.Record(shard).Owner; owner == lost.Standby {
+			heirs = shard
+		} else if owner != lost.Owner {
+			other = shard
+		}
+	}
+	return heirs, other
+}
+
 // The heir can carry 10,000 transactions a second. It has 4,500 of its own, and inherits 4,000, of which a third hold locks elsewhere.
 func TestAPileTakesOnlyWhatItsHeirHasToSpare(t *testing.T) {
 	t.Parallel()
@@ -40,14 +54,7 @@ func TestAPileTakesOnlyWhatItsHeirHasToSpare(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const length = 4 * time.Second
 			d := newBedWithStandbys()
-			lost, own, other := d.Record(0), -1, -1
-			for shard := range 64 {
-				if owner := d.Record(shard).Owner; owner == lost.Standby {
-					own = shard
-				} else if owner != lost.Owner {
-					other = shard
-				}
-			}
+			own, other := d.shardsBeside(0)
 			d.etcd.shards[own].owner.node.Cost = 25 * time.Microsecond
 			var bystanders, piled []time.Duration
 			d.keepLocking(time.Second/4500, length, &bystanders, own)
@@ -64,6 +71,35 @@ func TestAPileTakesOnlyWhatItsHeirHasToSpare(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+// The heir can carry 10,000 transactions a second. It has 2,000 of its own, and inherits 6,000, of which two thirds hold locks elsewhere.
+// The goal is five times the calm p99.
+func TestTheLossOfABusyOwnerHardlySlowsItsHeirsOtherTables(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	d := newBedWithStandbys()
+	own, other := d.shardsBeside(0)
+	d.etcd.shards[own].owner.node.Cost = 25 * time.Microsecond
+	var bystanders [3][]time.Duration // by the second in which they began
+	for second := range bystanders {
+		d.keepLocking(time.Second/2000, time.Second, &bystanders[second], own)
+		d.keepLocking(time.Second/2000, time.Second, new([]time.Duration), 0)
+		d.keepLocking(time.Second/4000, time.Second, new([]time.Duration), other, 0)
+		if second == 1 {
+			d.Crash(&d.etcd.shards[0].owner.node.Process, true)
+		}
+		d.run(time.Second)
+	}
+	d.run(time.Second)
+	var p99 []time.Duration
+	for _, took := range bystanders {
+		slices.Sort(took)
+		p99 = append(p99, took[len(took)*99/100])
+	}
+	if slices.Max(p99) > 5*p99[0] {
+		t.Errorf("the bystanders' p99 was %v, and in the seconds after the loss %v", p99[0], p99[1:])
 	}
 }
 
