@@ -112,12 +112,13 @@ func (n *node) rediscover(ctx context.Context) {
 }
 
 func (n *node) greetTwo(ctx context.Context) {
-	var addrs, members []string
+	var addrs []string
+	members := record.Addrs(n.supervisor.Known().Keepers.All()) // after a restart, its seeds and its coordinators may all be gone
 	if known := n.greeter.Known(); len(known) > 0 {
 		addrs = append(addrs, known[rand.N(len(known))])
 	}
 	if _, m := n.lastMap(); m != nil { // beside an external etcd, the only owner may know none but those that grant its lease
-		members = slices.Concat(m.OwnerAddrs(), record.Addrs(m.Chosen.Nodes))
+		members = slices.Concat(members, m.OwnerAddrs(), record.Addrs(m.Chosen.Nodes))
 	}
 	if len(members) > 0 {
 		addrs = append(addrs, members[rand.N(len(members))])

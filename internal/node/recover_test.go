@@ -91,6 +91,22 @@ func TestARecoveryWithTheKeepersQuorumKeepsTheID(t *testing.T) {
 	}
 }
 
+func TestAKeeperFindsARecoveredClusterThoughItsSeedAndItsCoordinatorAreGone(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 6, Coordinators: 1, Shards: 1, Heal: true})
+	late, flags := c.newProcess(), []string{"--name", "n6", "--join", c.addr(0), "--cluster", c.hello(c.addr(0)).Disk.Cluster.Name()}
+	late.run(flags...)
+	c.awaitKeepers(0, "n0 n1 n2 n3 n4 n5 n6")
+	late.kill()
+	c.lose(0)
+	c.recoverVia(1, api.Recover{Coordinators: []string{c.addr(1), c.addr(2), c.addr(3)}, Stopped: []string{"n0", "n6"}})
+	time.Sleep(time.Minute) // for so long it stays a keeper, and is called
+	c.eventually("n6 is no keeper", func() bool { return !record.Among(c.hello(c.addr(1)).Disk.Keepers.All(), late.addr) })
+	late.run(flags...)
+	c.eventually("it knows the new coordinators", func() bool { return c.hello(late.addr).Disk.Coordinators.Has(c.addr(1)) })
+}
+
 func TestARecoveryWaitsForANodeThatIsASecondLate(t *testing.T) {
 	for name, late := range map[string]int{"a new coordinator": 3, "another keeper": 5} {
 		t.Run(name, func(t *testing.T) {

@@ -95,6 +95,8 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A keeper that returned over a minute after a recovery never joined](a-late-keeper-never-found-a-recovered-cluster.md) |
+|  | [`move-coordinator` could unseat another node than the one that was named](a-move-by-name-unseated-another-node.md) |
 |  | [An external etcd of 3df8beb was not upgraded by nodes with empty folders](an-old-external-etcd-needed-a-folder.md) |
 |  | [`certs ca --next` ruined a bundle that had no last newline](the-next-ca-ruined-a-bundle.md) |
 |  | [A retry's timeout blamed a holder that had gone](a-retry-blamed-a-holder-that-had-gone.md) |
