@@ -59,9 +59,6 @@ func (s *shard) condemn(b *branch, cycle *wire.Cycle, reason string, overdue boo
 	if cycle != nil {
 		s.noteDeadlock(cycle)
 	}
-	if b.prepared != nil {
-		s.o.agenda.set(&b.session.expiry, b.verdict.deadline) // an orphan's is not set
-	}
 	left := defaultSlice // it can have 65,536
 	for w := range b.locks.Waits {
 		s.noteWaited(w)

@@ -350,3 +350,36 @@ func TestAPrepareThatAFailoverUndoesLeavesNoLocksThoughAnAttachOvertookIt(t *tes
 		}
 	}
 }
+
+// The answer to a RELEASE that leaves a prepared branch waits for the standby. The end of that branch must not take the answer with it.
+func TestAReleaseReturnsThoughTheBranchThatItHasLeftIsKilledBehindASilentStandby(t *testing.T) {
+	d := newBedWithStandbys()
+	first := d.begin(d.AddClient(time.Hour))
+	d.run(time.Second)
+	table := 0
+	for d.etcd.shards[table].owner == d.etcd.shards[wire.Home("x", 64)].owner {
+		table++
+	}
+	owner := d.etcd.shards[table].owner.node
+	first.Durable = true
+	d.take(first, table, 1)
+	d.LoseQuorum(4 * time.Second)
+	d.Partition(owner.Host, d.etcd.incarnations[d.etcd.shards[table].Standby].node.Host, 4*time.Second)
+	first.prepare("x", ignore)
+	d.run(20 * time.Millisecond)
+	d.begin(d.Clients[0]).attach("x", ignore)
+	d.run(20 * time.Millisecond)
+	release, returned := new(holder.Call), false
+	release.SetRelease()
+	first.start(release, nil, func(error) { returned = true })
+	if d.run(20 * time.Millisecond); returned {
+		t.Fatal("Release has not waited for the standby")
+	}
+	killAt(deadlock.TxnID{Client: first.client.Holder.ID(), Seq: first.Seq}, owner)
+	if d.run(20 * time.Second); !returned {
+		t.Error("Release has not returned")
+	}
+	if d.freeOf([]int{table}) == 0 {
+		t.Error("the key is still held")
+	}
+}
