@@ -232,14 +232,10 @@ func (w *Wait) findKeysAhead(need []held.Claim, o *obstacle) {
 }
 
 // passQueue says how far a search can skip at a reservation that w passes, because its transaction holds that call up.
-// If it stops the writers there, all who queue at that lock wait for it in the end. A settlement can have thousands in its range.
+// If it stops every writer there, all who queue at that lock wait for it in the end. A settlement can have thousands in its range.
 func (w *Wait) passQueue(q *search, e *entry, in *held.Claim) step {
-	mode := e.claim.Mode
-	if !mode.Writes() {
-		mode = keyspace.NoKeyUpdate
-	}
 	if e.kind == point {
-		w.Holding.InTheWay(w.Branch.shard.probe.key(e.key, mode), func(_ *held.Claim, l held.Lock) bool {
+		w.Holding.InTheWay(w.Branch.shard.probe.key(e.key, keyspace.NoKeyUpdate), func(_ *held.Claim, l held.Lock) bool {
 			if q.skipFrom(e.key); l.Mode.Covers(in.Mode) {
 				q.skipFrom(l.Keys.Lo)
 			}

@@ -77,3 +77,35 @@ func TestAWriterIsPassedOnly64TimesForEachCallAheadThoughItsLockAllBeginsWithARo
 		}
 	}
 }
+
+// Rules 4.1 and 4.3. A reader's KeyShare holds up the delete, so its upgrade may pass that. It does not hold up the update in front.
+func TestReadersThatUpgradeFromKeyShareDoNotStarveAnUpdateAheadOfADelete(t *testing.T) {
+	t.Parallel()
+	const table, key, mostPasses = 3, 1, 64
+	d := newBed(1, 100*time.Microsecond)
+	var readers []*txn
+	for range 4 * mostPasses {
+		x := d.begin(d.Clients[0])
+		x.lock(table, keyspace.KeyShare, key, ignore)
+		readers = append(readers, x)
+	}
+	deleter := d.begin(d.Clients[2])
+	deleter.lock(table, keyspace.KeyShare, key, ignore)
+	d.run(10 * time.Millisecond)
+	readers[0].lock(table, keyspace.Shared, key, ignore)
+	d.run(time.Millisecond)
+	updated, passes := false, 0
+	d.begin(d.Clients[1]).lock(table, keyspace.NoKeyUpdate, key, func(err error) { updated = err == nil })
+	d.run(5 * time.Millisecond)
+	deleter.lock(table, keyspace.Exclusive, key, ignore)
+	d.run(time.Millisecond)
+	for i := 1; i < len(readers) && !updated; i++ {
+		readers[i].lock(table, keyspace.Shared, key, func(error) { passes++ })
+		d.run(time.Millisecond)
+		readers[i-1].release()
+		d.run(time.Millisecond)
+	}
+	if !updated || passes > mostPasses {
+		t.Errorf("the update was passed %d times; it is granted: %t", passes, updated)
+	}
+}
