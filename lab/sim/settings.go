@@ -70,11 +70,28 @@ func (r *run) checkGrowth(v *view, before []record) {
 	}
 	for i := range v.holds {
 		h := &v.holds[i]
-		had, _ := entriesOf(slices.DeleteFunc(slices.Clone(before), func(l record) bool { return l.txn != h.txn || l.table != h.table }))
+		earlier := slices.DeleteFunc(slices.Clone(before), func(l record) bool { return l.txn != h.txn || l.table != h.table })
+		had, _ := entriesOf(earlier)
 		if has, _ := entriesOf(h.records); has > had {
-			r.checkBound(h, r.limitsOnGrowth(v, h))
+			r.checkBound(h.onceAbsorbed(earlier), r.limitsOnGrowth(v, h))
 		}
 	}
+}
+
+// onceAbsorbed is rule 7.5. If h has gained only a range that was asked for, it leaves out the keys that the next call will find absorbed.
+func (h *hold) onceAbsorbed(earlier []record) *hold {
+	gained := slices.DeleteFunc(slices.Clone(h.records), func(l record) bool { return slices.Contains(earlier, l) })
+	if len(gained) != 1 || gained[0].form != held.Explicit {
+		return h
+	}
+	after := *h
+	after.records = slices.Clone(h.records)
+	for i := range after.records {
+		if l := &after.records[i]; l.form == held.Keys {
+			l.claim = l.without(^l.beyond(gained[0].claim))
+		}
+	}
+	return &after
 }
 
 func (t *table) raisedBy(entries int) held.Limits {

@@ -18,6 +18,10 @@ const (
 	recallPatience = 200 * ms
 	victimGrace    = 800 * ms
 	leastGrace     = 550 * ms // after its client has learnt of it, which may have last renewed its lease some time before
+
+	// Rule 15.2 sets only the most, and rule 12.3 needs less just after a failover. These figures are those of docs/guarantees.md.
+	leastGraceAfterFailover = 250 * ms
+	justAfterFailover       = 700 * ms
 )
 
 // slow and fast return the longest and the shortest that d can be on any clock.
@@ -81,6 +85,7 @@ func (r *run) judgeVerdict(t *txn, shard int) {
 	if cycles = slices.DeleteFunc(cycles, hasWeaker); len(cycles) == 0 {
 		r.fail(RightVictim, "%s is the victim of %v", t, first)
 	}
+	t.hurried = t.hurried || slices.ContainsFunc(slices.Concat(cycles...), r.hasJustFailedOver)
 	name := nameOf(cycles[0])
 	if slices.ContainsFunc(cycles, func(c []*edge) bool { return nameOf(c) != name }) {
 		return // a member has several calls out, and each makes another cycle
@@ -169,9 +174,21 @@ func (r *run) judgeVictim(t *txn) {
 	r.checkReport(t, report)
 }
 
+func (r *run) hasJustFailedOver(e *edge) bool {
+	v := &r.views[e.shard]
+	opened := func(f *world.Fault) bool {
+		return f.Kind == world.Failover && f.A&v.owners != 0 && f.From <= v.openedAt && v.openedAt <= f.To
+	}
+	return r.Now-v.openedAt < justAfterFailover && slices.ContainsFunc(r.Faults, opened)
+}
+
 // checkGrace follows the loss of a lock.
 func (r *run) checkGrace(t *txn) {
-	if errors.Is(t.cause, deadlock.Err) && !t.killed && r.Now-t.endedAt < leastGrace && r.undisturbed(t, t.began) && !r.closing[t.client] {
+	least := leastGrace
+	if t.hurried {
+		least = leastGraceAfterFailover
+	}
+	if errors.Is(t.cause, deadlock.Err) && !t.killed && r.Now-t.endedAt < least && r.undisturbed(t, t.began) && !r.closing[t.client] {
 		r.fail(Undo, "%s has lost %+v after %v", t, *t.lost, r.Now-t.endedAt)
 	}
 }

@@ -94,6 +94,7 @@ type standing struct {
 	blocked             []*edge // and to it
 	hasWaited           bool
 	condemned           bool // an owner has made it a victim
+	hurried             bool // for a cycle through a shard that had just failed over
 	silencing
 }
 
