@@ -123,9 +123,12 @@ func (c *Call) miscount(a *ask, reply *wire.Reply) bool {
 	case a.mayFit:
 		a.basis = undecided
 		c.uncounted++
-	case a.tally == nil || a.basis == counted:
+	case a.tally == nil || a.basis == counted && a.total <= int(reply.Entries):
 		return false
 	default:
+		if a.basis == counted { // under a higher limit, and perhaps together with calls that no longer fit
+			a.basis = guessed
+		}
 		a.tally.limit = int(reply.Entries)
 		c.mustCount(a)
 	}

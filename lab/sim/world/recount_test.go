@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
@@ -162,5 +163,33 @@ func countTogether(t *testing.T, ofMisfit []keyspace.Key) {
 		if err, returned := outcomes[i]; !returned || i == tooMany && !errors.Is(err, holder.ErrLimit) || i != tooMany && err != nil {
 			t.Errorf("call %d has returned: %t, with %v", i, returned, err)
 		}
+	}
+}
+
+// Rule 9.6. The small call is counted together with the large one, which is no longer out when the limit falls.
+func TestACallIsCountedAgainIfTheLimitHasFallenSinceItsCount(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	limit := func(n int) {
+		d.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: n} })
+		d.run(time.Second)
+	}
+	lock := func(x *txn, keys int, then func(error)) *holder.Call {
+		c := new(holder.Call)
+		x.start(c, c.SetLock(64, keyspace.Sharded(1), keyspace.Exclusive, false, consecutive(1, keys)), then)
+		d.run(50 * time.Millisecond)
+		return c
+	}
+	limit(7)
+	x, other := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	outcome := errors.New("it has not returned")
+	lock(other, 1, ignore)
+	x.timeOut(lock(x, 6, ignore), 500*time.Millisecond)
+	lock(x, 2, func(err error) { outcome = err })
+	d.run(time.Second)
+	limit(5)
+	other.release()
+	if d.run(time.Second); outcome != nil {
+		t.Errorf("the only call, for 2 keys under a limit of 5: %v", outcome)
 	}
 }
