@@ -206,12 +206,14 @@ func (s *Store) fold(h *Holding, a *Ask, mode keyspace.Mode, limits Limits) {
 func (s *Store) forget(h *Holding, a *Ask, c *Claim) {
 	a.kept.tails -= tailBytes(c.Keys)
 	a.kept.weight += int64(len(c.Keys))
-	for _, key := range s.possessions(h, c, a, nil, nil) {
-		mayGo := key.hold == loosely && key.exact.Covers(c.Mode) // with the call that has it, which is open
-		if key.exact != 0 && key.hold != coarsely && !mayGo {
+	has := s.possessions(h, c, a, nil, nil)
+	h.meetKeys(c.Keys, allModes, func(r *record, i int) step {
+		if stays := r.call < a.floor(); stays && has[i].hold != coarsely { // an open call may yet take its key's weight away
+			has[i].hold = coarsely // so that no other record takes it off again
 			a.kept.weight--
 		}
-	}
+		return nextMode
+	})
 }
 
 // foldAbsorbed is fold for keys in a sharing mode, which fit only because c absorbs most of them. It keeps just the bounds of those,

@@ -118,3 +118,25 @@ func TestKeysThatWereGivenBackLeaveNoWeight(t *testing.T) {
 		}
 	}
 }
+
+// Rule 14.2. The large call is folded as it arrives, while a call that is about to fail has one of its keys in a weaker mode.
+func TestAFoldedKeyWeighsThoughAFailedCallHadItInAWeakerMode(t *testing.T) {
+	t.Parallel()
+	const keys = 20_000
+	d := newBed(1, time.Millisecond)
+	x, other, tables := d.begin(d.Clients[0]), d.begin(d.Clients[0]), d.apart(2)
+	d.take(other, tables[0], 1)
+	d.take(other, tables[1], 1)
+	weaker := exclusively(keyspace.Table(tables[0]), consecutive(100, 1))
+	weaker.Mode = keyspace.Shared
+	failing, large := new(holder.Call), new(holder.Call)
+	d.slowRoute(x.client, tables[1], 60*time.Millisecond, time.Second)
+	x.start(failing, lockAllOf(weaker, exclusively(keyspace.Table(tables[1]), consecutive(1, 1)))(failing), ignore)
+	x.timeOut(failing, 20*time.Millisecond)
+	x.start(large, lockAllOf(exclusively(keyspace.Table(tables[0]), consecutive(1, keys)))(large), func(err error) { must(0, err) })
+	d.run(200 * time.Millisecond)
+	other.release()
+	if d.run(time.Second); x.Locked() != keys {
+		t.Errorf("with %d keys it weighs %d", keys, x.Locked())
+	}
+}
