@@ -65,6 +65,8 @@ A second model read the changes that have a verdict here, and ran four of them.
 | The drills of a rolling restart and of a silent zone [run alone](stalls-in-tests-that-allow-no-abort.md). | The same limits under **less contention.** For the first, a regression is not ruled out. |
 | The oracle allows `ErrInvalid` after a failed `Prepare`. | **Slightly looser** than rule 27.5. |
 | The rest of the oracle, up to 4082ae6e | Stricter. |
+| Under a lowered limit, the oracle judges a holding that has gained only an explicit range by what is left once that has absorbed its keys. | **Looser,** by rule 7.5. The highest limit in the transaction's life still bounds it as it stands. |
+| The oracle requires 0.25 s of grace, not 0.55 s, for a victim whose cycle runs through a shard that failed over in the last 0.7 s. | **Looser,** by rule 15.2 and the figures of docs/guarantees.md. It already required none if the victim itself had used the failed node. |
 | Two heavy tests of `clustertest` run alone, and `TestCallersThatWaitForLocksAreNoOverload` prepares its holder. A test of RESUME expects waits to stay. | The first three have **easier conditions.** The last is as strict. |
 | The test of a prepared transaction's remains signals both nodes before it waits for either. Once the first kill took 0.9 s, so the shard was promoted and rightly lost nothing. | As strict. |
 | `TestNoMemberOfEtcdAnswersFromARecordWhoseHeaderIsDamaged` waited for the record to reach the database's file, which it no longer does. It now asks the member whether its database has it, and flips it in every file of etcd's. It skips outside Linux. | As strict on Linux: both of its cases still fail without the fix. |

@@ -173,6 +173,10 @@ These are fixed.
 |  | [Cycles among clients that each miss one owner stood for 10 s](cycles-among-clients-that-miss-one-owner-stood.md) |
 |  | [A client that died late in a failover kept its cycle standing](a-client-that-died-late-in-a-failover-kept-its-cycle.md) |
 |  | [A break in a flood made a cycle late](a-break-in-a-flood-makes-a-cycle-late.md) |
+|  | [A kill dropped the answer to a Release](a-kill-dropped-the-answer-to-a-release.md) |
+|  | [A stale count got a call refused under a lowered limit](a-stale-count-refused-a-call-under-a-lowered-limit.md) |
+|  | [A folded key did not weigh if a failed call had it in a weaker mode](a-folded-key-that-a-failed-call-had-did-not-weigh.md) |
+|  | [Upgrades from KeyShare starved an update that waited ahead of a delete](upgrades-from-key-share-starved-an-update.md) |
 |  | [A failover undid a Prepare that its client had left, and the locks stayed](a-failover-undid-a-prepare-that-its-client-had-left.md) |
 |  | [A far client's call waited for credit in each of its rounds](a-far-call-waited-for-credit-in-each-round.md) |
 |  | [An owner's short absence began a deaf client's silence anew](an-owners-absence-began-a-deaf-clients-silence-anew.md) |

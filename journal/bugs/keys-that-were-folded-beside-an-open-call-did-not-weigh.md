@@ -10,6 +10,6 @@ Ids: none (found later). State: fixed.
 
 **Fix.** A key that only an open call covers is counted.
 
-**Cost.** If both calls succeed it counts twice, as it would if the range had come first (rule 14.3). One that the open call has in a weaker mode is still left out.
+**Cost.** If both calls succeed it counts twice, as it would if the range had come first (rule 14.3). One that the open call has in a weaker mode [was still left out](a-folded-key-that-a-failed-call-had-did-not-weigh.md).
 
 **Test.** `TestKeysThatWereFoldedBesideAnOpenCallStillWeigh` in `lab/sim/world`.

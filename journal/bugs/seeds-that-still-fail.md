@@ -4,7 +4,7 @@ Ids: none (found later). State: open.
 
 **Found by** the simulator, under [the narrower oracle](../standbys-in-the-simulator.md).
 
-[The latest figures](#at-300797dc) are at the end. Every failure from `c64af51d` to `0e45de24` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
+[The latest figures](#at-de84848f) are at the end. Every failure from `c64af51d` to `0e45de24` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
 None in these sweeps broke exclusion or a fence, or brought a transaction back.
 
 Any change to the core gives a seed another course, so replay one at its commit: `rowlock-lab sim --seed N`. A core plays about 60 seeds a second. Its profile is flat, so the search was made narrower and not faster:
@@ -149,3 +149,42 @@ These are left. Most were sorted only by their lists of faults, and not traced s
 | 502012220, 1503005694, 1503006873 | **Not traced.** The oldest call was passed once more than the seed's bound of one or two allows. |
 | 1503002855 | **Not traced.** Under a lowered budget, a holding that was already above it gained an explicit range. |
 | 502021701 | **Not traced.** A transaction weighed one less than its keys, after one call coarsened and another with one of those keys failed. |
+
+## At de84848f
+
+| seeds | failed | of those, late cycles |
+| --- | --- | --- |
+| 40,000 ordinary, from 600,000,000 | 16 | 11 |
+| 40,000 rich in faults, from 1,600,000,000 | 22 | 20 |
+| 300,000 ordinary, from 610,000,000 | 139 | 112 |
+
+None broke exclusion or a fence. Of the 34 that are no late cycles, 27 pass at that commit with these changes:
+
+| seeds | cause |
+| --- | --- |
+| 600010619, 610212357, 610212975, 610222689 | Fixed: [a `Release` hung](a-kill-dropped-the-answer-to-a-release.md). |
+| 1600005903 | Fixed: [a false `ErrLimit`](a-stale-count-refused-a-call-under-a-lowered-limit.md). |
+| 600035981, 610009867, 610136532, 610193210, 610237480, 610276258 | Fixed: [a weight](a-folded-key-that-a-failed-call-had-did-not-weigh.md). Seed 502021701 above looks the same. |
+| 610142133, 610210616, 610225392 | Fixed: [a call was passed without bound](upgrades-from-key-share-starved-an-update.md). |
+| 610037671, 610063527, 610070767, 610091143, 610096119, 610098887, 610102839, 610134903, 1600002167 | The oracle's false alarm. A holding above a lowered limit gained an explicit range, and would fit once that had absorbed its keys. Rule 7.5 puts that off until the next call. |
+| 600007468, 610216321, 610245537, 610257257 | The oracle's false alarm. A victim had 0.40 to 0.47 s of grace, since a shard of its cycle had just failed over. Rule 15.2 sets only the most, and docs/guarantees.md gives 0.3 s for this case. |
+
+The other seven are open, and no fix was tried:
+
+| seeds | what is known |
+| --- | --- |
+| 600033671 | As 503024592 above. The client's only connection led to a node with a stale map. While that serves it, it dials no address that owns nothing by its own map, since that may be another name of the same node. So it never found the new owner, and rule 12.7 failed its call. |
+| 610217874 | Two calls of one client, over round trips of 644 ms, retreated in turn 17 times. That took over 30 s, in which no call returned. Its answers came too late to be trusted. Given more time, both transactions end with `ErrAborted`, at 52 s and 63 s. |
+| 610088413, 610299060 | A range had just gone, and the oldest call was still sealed, since it had yet to be looked at. A `KeyShare` call passed it then, which the owner does not count. |
+| 610204328 | A grant of two keys passed two waiting ranges. It seems to have been counted only against the older, though the other was the oldest call at its key. |
+| 600004959 | **Not traced.** The `TRY` of a recalled call passed an overdue call, which its earlier parts had passed twice. |
+| 610249586 | **Not traced.** A range of one key waited for 0.2 s in a busy table, and the oracle saw no reservation that may bind it. |
+
+The late cycles were sorted by their faults. Only those that are named were read.
+
+| how many | what is known |
+| --- | --- |
+| 107 | A shard had no owner or no searcher meanwhile. Mostly a client had failed too, [which is open](some-cycles-escape-the-rule-for-silent-clients.md). |
+| 13 | Some client's round trip took 0.29 to 0.68 s. In 600030273 a window of one request also held a call's shadows back, behind its `UNDO` and its count. |
+| 6 | The only fault was a stalled stream to a standby. In 610025691, 610042146, 610237306 and 610280430 there were two nodes, so it could not be replaced, and a member's answer waited for it, as in 4557 above. `TestACycleEndsInTimeThoughARefusalWaitsForAStandbyThatCannotBeReplaced` in `lab/sim/world` shows that. |
+| 17 | **Not traced.** Stalled streams among other faults, one-way partitions, and delayed or paused clients. |
