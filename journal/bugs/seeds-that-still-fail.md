@@ -188,3 +188,6 @@ The late cycles were sorted by their faults. Only those that are named were read
 | 13 | Some client's round trip took 0.29 to 0.68 s. In 600030273 a window of one request also held a call's shadows back, behind its `UNDO` and its count. |
 | 6 | The only fault was a stalled stream to a standby. In 610025691, 610042146, 610237306 and 610280430 there were two nodes, so it could not be replaced, and a member's answer waited for it, as in 4557 above. `TestACycleEndsInTimeThoughARefusalWaitsForAStandbyThatCannotBeReplaced` in `lab/sim/world` shows that. |
 | 17 | **Not traced.** Stalled streams among other faults, one-way partitions, and delayed or paused clients. |
+
+With these changes alone, 4 of the 20,000 seeds from 600,000,000 fail, where 6 did. With the other fixes since de84848f, 6 of 20,000 from 620,000,000 fail: five late cycles, and a call that is passed once too often (620012529).
+The earlier rate would give about 9, so that sample is too small to show a fall.
