@@ -130,3 +130,12 @@ func TestABackupIsRestoredFromAPipe(t *testing.T) {
 		t.Errorf("it ended with %v, and said %q", err, out)
 	}
 }
+
+func TestABackupIsRestoredAsWindowsSavesIt(t *testing.T) {
+	utf16 := "\xff\xfe" + strings.Join(strings.Split(goodBackup, ""), "\x00") + "\x00"
+	for _, text := range []string{"\ufeff" + goodBackup, utf16} {
+		if out := mustRun(t, "restore", fileWith(t, text), "--above-fence", "1", "--dir", t.TempDir()); !strings.Contains(out, "4 shards, and epochs above 10005") {
+			t.Errorf("%q: %s", text, out)
+		}
+	}
+}

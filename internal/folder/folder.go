@@ -11,6 +11,9 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"rowlock/internal/checksum"
 )
 
@@ -36,7 +39,10 @@ func Read(path string, v any) (found bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
-	if data, err = checksum.Verify("", data); err == nil {
+	if data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data); err == nil {
+		data, err = checksum.Verify("", data)
+	}
+	if err == nil {
 		err = json.Unmarshal(data, v)
 	}
 	if err != nil {

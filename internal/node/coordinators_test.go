@@ -228,7 +228,7 @@ func TestAMoveDoesNotTakeAnotherToTheSameNodeForItsOwn(t *testing.T) {
 		localtest.WantMistake(t, "move-coordinator --timeout 300ms --addr "+c.addr(1)+" "+from+" "+c.addr(3), "deadline exceeded")
 	}
 	localtest.WantMistake(t, "move-coordinator --timeout 300ms --addr "+c.addr(1)+" n0 "+c.addr(3), "or name another node instead")
-	localtest.WantMistake(t, "move-coordinator --addr "+c.addr(1)+" n2 "+c.addr(3), "reach all its ports")
+	localtest.WantMistake(t, "move-coordinator --addr "+c.addr(1)+" n2 "+c.addr(3), "reach all its ports. If they are fixed, you can instead move the seat from n3")
 }
 
 func TestAFixedSeatWhoseMoveCannotFinishCanGoToAnotherNode(t *testing.T) {

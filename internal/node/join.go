@@ -83,10 +83,6 @@ func (n *node) lookInEtcd(ctx context.Context) error {
 	if holds, err := placement.HoldsCluster(ctx, n.store); err != nil || !holds {
 		return nil
 	}
-	if err := placement.MigrateExternal(ctx, n.store, cmp.Or(n.cfg.pinned(), n.cfg.clusterName()+"/")); err != nil {
-		n.log.Warn("cannot bring the cluster in the external etcd up to date", "why", err)
-		return nil
-	}
 	c, err := placement.ReadCheckpoint(ctx, n.store, "")
 	if err != nil {
 		n.log.Warn("cannot read the cluster in the external etcd", "why", err)

@@ -130,7 +130,13 @@ func TestWhatAnEarlierReleaseStoredOpens(t *testing.T) {
 				}
 			}
 			r.flags = append(r.flags, "--etcd", etcd)
-			r.wantKept(r.fence, all)
+			if r.run(everyNode(len(r.nodes))...); emptied {
+				r.eventually("init gives the cluster its name", func() bool {
+					founded, _ := r.admin.Init(t.Context(), r.nodes[0].addr, api.Init{Coordinators: []string{r.nodes[0].addr}})
+					return strings.HasPrefix(founded.Cluster, "ledger/")
+				})
+			}
+			r.wantServed(r.fence, all)
 		})
 	}
 }

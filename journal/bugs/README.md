@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
 |  | [A REPEATABLE READ transaction cannot write under a stamp that the pool made after it began](a-repeatable-read-cannot-write-under-a-later-stamp.md) |
 |  | [A flipped bit outside a record's checksum splits etcd, on macOS](a-flipped-bit-outside-a-records-checksum-splits-etcd.md) |
 |  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
@@ -224,7 +225,6 @@ These are fixed.
 |  | [Short ranges pass a wide one hundreds of times](short-ranges-pass-a-wide-one-too-often.md) |
 |  | [--max-queue counts the wrong calls](max-queue-counts-the-wrong-calls.md) |
 |  | [Old copies do not wait for a keeper that had left when they were made](copies-do-not-wait-for-a-keeper-that-had-left.md) |
-|  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
 |  | [A setting that old folders had lost twice was not brought back the second time](a-setting-that-is-lost-twice-may-not-come-back.md) |
 |  | [An owner that wakes during its failover prolongs it](an-owner-that-wakes-prolongs-its-failover.md) |
 |  | [An only coordinator that returns empty waits, though the other keepers have kept running](an-emptied-coordinator-waits-though-other-keepers-run.md) |

@@ -13,3 +13,5 @@ Ids: none (found later). State: fixed.
 **Cost.** A file that a tool has changed in more than its white space, as by escaping characters differently, is refused until its checksum is deleted.
 
 **Test.** `TestAFileIsCheckedThoughItsWhiteSpaceHasChanged` in `internal/folder`.
+
+**A byte order mark.** An intact backup with one, or in UTF-16, was refused as damaged. It is now decoded first. `TestABackupIsRestoredAsWindowsSavesIt` failed without that.

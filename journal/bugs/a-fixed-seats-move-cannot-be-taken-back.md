@@ -17,3 +17,5 @@ A command that still waits for the first move fails, since it could otherwise ta
 
 **Test.** `TestAFixedSeatWhoseMoveCannotFinishCanGoToAnotherNode` and `TestAFixedSeatsMoveThatIsTakenBackDoesNotSeemToSucceed` in `internal/node`,
 and `TestAStewardGivesUpAFixedSeatsNewcomerOnlyForAnOperator` in `internal/cluster/membership`.
+
+**After a second stuck move,** the first command's FROM is at neither end of it, and is refused. A model-run test found that no message said what to type instead. The refusal now does.

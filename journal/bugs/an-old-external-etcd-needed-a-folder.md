@@ -8,7 +8,9 @@ Ids: none (found later). State: fixed.
 
 **Cause.** The migration took the cluster's ID from a folder.
 
-**Fix.** A node without one migrates under its `--cluster`, which gives the same ID as a folder would.
+**Fix.** `rowlock init`, which the status advises, migrates such a cluster under its node's `--cluster`. That gives the same ID as a folder would.
+
+**A first fix, which was undone.** Any empty node migrated by itself. A model-run test showed that one with a mistyped `--cluster` then named the cluster, and the right nodes stayed out.
 
 **Cost.** None.
 

@@ -1,6 +1,6 @@
 # Some old folders name too few keepers, and start alone
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: open in part.
 
 **Found by** a model-run check from outside.
 
@@ -35,3 +35,7 @@ An operator who gives it while a good folder is away loses what only that has. N
 `TestTheOnlyKeeperOfTwoNodesWaitsForTheOthersFolder` in `internal/cluster/membership`, and `TestOnlyARecordThatCannotNameEveryKeeperIsPartial` in `internal/cluster/migrate`.
 
 Both cases were run again, once each, with copies that e3ee674e's binary wrote. de84848f lost the setting and lowered the fence in both. With the fix both waited, and kept both once the other nodes had started. So did copies from c4073806 and de84848f.
+
+**Still open: `--single`.** A model-run test joined a second node to one that ran with `--single`, by giving it the whole id. After an upgrade from e3ee674e, the first one's old copy started alone, lost a setting, and lowered the fence.
+Treating `--single` like any other only keeper was tried, and that copy then waited. But so did every upgrade of a `--single` node, and a program that embeds one has nobody to give the command.
+That would stop programs that follow the documents, for a use that none of them describes, so it was not kept. `TestAnEarlierReleasesSingleNodeAllowsForASecond` is marked.

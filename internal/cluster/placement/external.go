@@ -66,7 +66,6 @@ const oldRenewalWithin = 1500 * time.Millisecond
 var errOldNodesRun = errors.New("nodes of a release before 0.1.0 still serve this cluster, and speak another version of the protocol: stop every one of them first")
 
 // MigrateExternal brings the record of the cluster with that ID up to date, if an earlier release founded it in an external etcd.
-// A node whose folder is empty gives only the name and its slash, which stand for whichever cluster from before 0.1.0 is there.
 // It changes nothing in any other etcd. The settings and the shards' records have kept their form, so epochs go on from where they were.
 func MigrateExternal(ctx context.Context, s *store.Store, id string) error {
 	resp, err := s.Do(ctx, clientv3.OpGet(clusterKey))
@@ -76,8 +75,6 @@ func MigrateExternal(ctx context.Context, s *store.Store, id string) error {
 	old := found(resp, 0)[0]
 	switch c, damage := decode(old, clusterRecord{}, nil); {
 	case damage != nil: // ReadCluster says what is wrong
-	case c.Group == "" && c.ID != "" && c.ID == c.Name() && strings.HasSuffix(id, "/"):
-		return MigrateExternal(ctx, s, id+c.ID)
 	case c.Group == "" && strings.HasSuffix(id, "/"+c.ID):
 		c.ID, c.Group, c.Expect = id, id, 0
 		return rename(ctx, s, c.Cluster, resp.Header.Revision)
@@ -90,6 +87,21 @@ func MigrateExternal(ctx context.Context, s *store.Store, id string) error {
 		_, err = s.Txn(ctx, []clientv3.Cmp{unchanged(clusterKey, old.ModRevision)}, writes)
 	}
 	return err
+}
+
+// NameExternal migrates a cluster from before 0.1.0, which has no name, where no folder is left to say its ID.
+// It returns that ID, or ErrOccupied if etcd holds anything else.
+func NameExternal(ctx context.Context, s *store.Store, name string) (id string, _ error) {
+	resp, err := s.Do(ctx, clientv3.OpGet(clusterKey))
+	if err != nil || len(found(resp, 0)) == 0 {
+		return "", ErrOccupied
+	}
+	c, damage := decode(found(resp, 0)[0], clusterRecord{}, nil)
+	if damage != nil || c.Group != "" || c.ID == "" || c.ID != c.Name() {
+		return "", ErrOccupied
+	}
+	id = name + "/" + c.ID
+	return id, MigrateExternal(ctx, s, id)
 }
 
 // rename writes c over a cluster from before 0.1.0, when an ID had no name and there were no groups, unless a member has run since the revision.

@@ -135,7 +135,7 @@ func (c Coordinators) checkAtRest() error {
 		return fmt.Errorf("%v: wait for that", m)
 	default:
 		return fmt.Errorf("%s is still taking the place of %s: start a node at %s, if need be with an empty folder, "+
-			"and let the other coordinators reach all its ports", m.To.Name, m.From.Name, m.To.Addr)
+			"and let the other coordinators reach all its ports. If they are fixed, you can instead move the seat from %[1]s to another node", m.To.Name, m.From.Name, m.To.Addr)
 	}
 }
 

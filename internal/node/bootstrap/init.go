@@ -182,7 +182,8 @@ func (c Commands) initExternal(ctx context.Context, r api.Init, from *record.Bac
 	first.Cluster.Group, first.Cluster.Floor, first.Cluster.Expect = first.Cluster.ID, first.Epoch, cmp.Or(r.Expect, named)
 	c.Log.Info("founding a cluster in the external etcd", "cluster", first.Cluster.ID, "from_backup", from != nil)
 	if err := placement.FoundExternal(ctx, c.Store, first); errors.Is(err, placement.ErrOccupied) {
-		return api.Founded{}, api.Invalid(err)
+		id, err := placement.NameExternal(ctx, c.Store, c.Cluster)
+		return api.Founded{Cluster: id}, api.Invalid(err)
 	} else if err != nil {
 		return api.Founded{}, fmt.Errorf("cannot found the cluster in the external etcd: %w", err)
 	}
