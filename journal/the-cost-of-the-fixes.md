@@ -51,3 +51,14 @@ The night's p99 may be a fifth higher, though the ranges overlap. A failover hol
 | `rough-night`: the p99 of all bystanders, in ms | 428, 389, 414 | 461, 463, 442 |
 | `rough-night`: the p99 elsewhere, in ms | 1.7, 2.2, 3.5 | 2.7, 2.8, 2.3 |
 | `uniform`: transactions a second | 496,000, 408,000, 465,000 | 461,000, 431,000, 470,000 |
+
+## At e6405815
+
+Three more turns, likewise. The host was short of CPU again, and each side has one bad run, so no cost can be read from them. Every run exited 0.
+
+| figure | e3ee674e | e6405815 |
+| --- | --- | --- |
+| the virtual cores waited for the host, s | 58, 156, 33 | 9, 69, 15 |
+| `night`: the bystanders' p99, in ms | 1.57, 4.74, 4.32 | 1.63, 65.5, 1.51 |
+| `rough-night`: the p99 elsewhere, in ms | 42, 3,211, 2.4 | 2.6, 2.2, 2.6 |
+| `uniform`: the p99, in ms | 10.3, 22.8, 10.2 | 8.4, 8.4, 10.4 |
