@@ -96,6 +96,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Releases behind a silent standby took a bystander's room](releases-took-a-bystanders-room.md) |
 |  | [A keeper that returned over a minute after a recovery never joined](a-late-keeper-never-found-a-recovered-cluster.md) |
 |  | [`move-coordinator` could unseat another node than the one that was named](a-move-by-name-unseated-another-node.md) |
 |  | [An external etcd of 3df8beb was not upgraded by nodes with empty folders](an-old-external-etcd-needed-a-folder.md) |

@@ -36,3 +36,9 @@ An `Attach` that is cut short by `Close` may say `ErrAborted` of a whole transac
 - Java does not count part of a long answer as a sign of life, as TypeScript does. Its `TIMEOUT` says that nothing changed, though a grant can win the race with `Options.deadline`.
 - A node that has never passed a stream on has no addresses to fall back on while etcd is away.
 - `twophase.Transient` does not know PgBouncer's 08P01, so transfers may fail instead of being retried while a database restarts.
+
+**From model-run tests of de84848f and 2f8b2c89.** No fix was tried for these.
+
+- A `Prepare` whose other shards' leases end in a break of 2 s is aborted, but its home keeps its keys for 10 s after the `Release`. That repeats. Rule 27.8 allows it of a client that has gone. `lose` does not set `frees`, as `condemned` does.
+- `Prepare` aborted four transactions that held nothing in the lost home of their name, which had no standby for want of memory. `takePrepared` seems to count an empty home as holding.
+- `rowlock locks` once listed nothing, without INCOMPLETE, while etcd started afresh.

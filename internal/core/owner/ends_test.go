@@ -159,6 +159,25 @@ func TestAFullOwnerKeepsTheLinkOfThousandsOfReleasesBehindASilentStandby(t *test
 	b.wantLost(1, []uint64{1}, 1)
 }
 
+func TestReleasesBehindASilentStandbyLeaveABystanderItsRoom(t *testing.T) {
+	const count = unchargedDebts / debtBytes
+	s, a, _ := newPair(t)
+	p, bystander := a.connect(1), a.connect(2)
+	for i := range uint64(count) {
+		s.ok(p, durable(lockOf(4+i, 1, int64(4+i))))
+	}
+	a.deaf = true
+	a.fillMemory(93)
+	before := a.config.Memory.Used()
+	for i := range uint64(count) {
+		p.send(releaseOf(4 + i))
+	}
+	if taken := a.config.Memory.Used() - before; taken > 0 {
+		t.Errorf("they have taken %d bytes of what is scarce", taken)
+	}
+	bystander.ok(lockOf(1, 1, 1))
+}
+
 func TestAReleasePassesASilentStandbyThoughItsClientHasYetToRepeatIt(t *testing.T) {
 	s, p, b := newPreparedPair(t)
 	other := s.nodes[0].connect(2)

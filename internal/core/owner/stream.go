@@ -279,8 +279,8 @@ func (s *shard) charge(st *stream, e *wire.Entry) item {
 	bytes := int64(entryBytes + e.SizeVT())
 	if st.failure != "" || st.heed == ignored && (st.charged+bytes > mostQueued || st.unpaid > mostUnpaid) {
 		s.fail(st, tooFarBehind)
-	} else if st.charged += bytes; !s.o.config.Memory.Reserve(bytes) {
-		st.unpaid += bytes
+	} else if st.charged += bytes; st.heed != ignored && s.o.config.Memory.Scarce() || !s.o.config.Memory.Reserve(bytes) {
+		st.unpaid += bytes // what is scarce is left to short transactions
 	}
 	return item{entry: e, bytes: bytes}
 }
