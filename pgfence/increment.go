@@ -57,7 +57,7 @@ func (s *Stamp[ID]) increment(ctx context.Context, conn *pgx.Conn, origin grants
 	if err := s.complete(ctx, conn, s.table.cachedLayout); err != nil {
 		return statements, err
 	}
-	s.locks = s.locks.withOwn()
+	s.locks.Own = s.locks.ownFences(origin)
 	if len(s.ids) > 0 && clock.Now().Sub(origin.Began) >= longTransaction {
 		var last int64
 		if err := conn.QueryRow(ctx, "select "+s.layout.home+"rowlock_seen_generation()").Scan(&last); err != nil {

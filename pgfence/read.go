@@ -102,7 +102,7 @@ func distinctNames(columns string) bool {
 func (s *Stamp[ID]) stamping(ctx context.Context, layoutAt layoutSource, statement func() string) lateQuery {
 	return func(conn *pgx.Conn) (sql string, args []any, err error) {
 		err = s.complete(ctx, conn, layoutAt)
-		return statement(), []any{s.table.Name, s.cluster, s.keys, s.fenceArg(), s.locks.withOwn().param()}, err
+		return statement(), []any{s.table.Name, s.cluster, s.keys, s.fenceArg(), s.locks.param()}, err
 	}
 }
 

@@ -49,8 +49,7 @@ func (s *Stamp[ID]) complete(ctx context.Context, conn *pgx.Conn, layoutAt layou
 // row's position among the ids, from 1. So "balance = ($1::bigint[])[rowlock_n]" gives each row a value of its own.
 //
 // A batch that is sent outside a transaction commits as a whole or not at all. Its error is [Stale] if a stamp has gone.
-// It fails with another error if a trigger or a policy skips a row, and with [rowlock.ErrInvalid] if a parameter has no argument,
-// or if the same transaction has since incremented or read a row under a later grant.
+// It fails with another error if a trigger or a policy skips a row, and with [rowlock.ErrInvalid] if a parameter has no argument.
 //
 // To change a row's key, lock the new key too. The row then has no stamp, like one that has just been inserted.
 func (s Stamp[ID]) Update(batch *pgx.Batch, set string, args ...any) {
@@ -72,8 +71,8 @@ func (s Stamp[ID]) updateOne(batch *pgx.Batch, set string, args []any) {
 	update := fmt.Sprintf(`update %s set %s, fence = %srowlock_open_one($%d::text::regclass, tableoid, ctid, %s, fence, rowlock_mine) from %s
 		returning set_config('rowlock.new_key', case when %[7]s <> rowlock_id then array[%[7]s]::text else 'same' end, true)`,
 		t.Name, set, l.home, len(args)+3, l.text(t.Key), s.rows(len(args)+1), t.Key)
-	batch.Queue(update, append(slices.Clip(args), s.keys, s.fences[0], t.Name)...).Fn = s.locks.writeResult
-	batch.Queue(l.closing, t.Name, s.cluster, s.keys, s.fences[0], l.opening, l.unstamp, s.locks.param()).Fn = s.locks.writeResult
+	batch.Queue(update, append(slices.Clip(args), s.keys, s.fences[0], t.Name)...)
+	batch.Queue(l.closing, t.Name, s.cluster, s.keys, s.fences[0], l.opening, l.unstamp, s.locks.param())
 }
 
 // Delete queues the deletion of all the rows, on the same terms as Update.
@@ -83,7 +82,7 @@ func (s Stamp[ID]) Delete(batch *pgx.Batch) {
 
 func (s Stamp[ID]) change(batch *pgx.Batch, operation, sql string, args []any) {
 	for _, st := range s.statements(s.open(operation), s.noteChanges(sql, "", ""), args) {
-		batch.Queue(st.sql, st.args...).Fn = s.locks.writeResult
+		batch.Queue(st.sql, st.args...)
 	}
 }
 

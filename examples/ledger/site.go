@@ -88,7 +88,7 @@ func (s *site) startDatabase(ctx context.Context, server int) (err error) {
 		err = books.Accounts.Install(ctx, db)
 	}
 	if err == nil && (s.Without == "fences" || s.Without == "locks") { // without locks there are no fences either
-		_, err = db.Exec(ctx, "create or replace function rowlock_refuse(stamped bigint, mine bigint, n bigint, total bigint) returns bigint return mine")
+		_, err = db.Exec(ctx, "create or replace function rowlock_fence(stamped bigint, mine bigint, writing boolean) returns bigint return mine")
 	}
 	return err
 }

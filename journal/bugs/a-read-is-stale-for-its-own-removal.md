@@ -1,6 +1,6 @@
 # A read is stale for a removal by its own transaction
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: open.
 
 **Found by** a model-run check from outside.
 
@@ -8,10 +8,6 @@ Ids: none (found later). State: fixed.
 
 **Cause.** [The check of a first read](a-stale-read-could-stamp-a-replaced-row.md) goes by the lock key, and does not know the transaction's later fences. So that fix caused this.
 
-**Fix.** A transaction logs each fence that pgfence uses, and a read sends the later ones, as an increment does. A rival's removal that an own one hides is of a holder whose lock has ended, and the read sees all that it wrote.
+**Attempts.** To send those fences, as an increment does, changed nothing, since they are logged only from a call for `Increment`. To log them always has not been tried. The fix stays, since a stale write is worse.
 
-**What lost.** To send those fences changed nothing by itself, since they were logged only from a call for `Increment`. To log every writing grant would cost all transactions an allocation, and was not tried.
-
-**Cost.** A transaction keeps 8 bytes for each grant and shard that pgfence has used. One that reads under thousands of grants in falling order sends thousands of fences with each read.
-
-**Test.** `TestAReadIsNotStaleForARemovalByItsOwnTransaction` in `pgfence`.
+**Test.** `TestAReadIsNotStaleForARemovalByItsOwnTransaction` in `pgfence`, marked as expected to fail.

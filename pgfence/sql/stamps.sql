@@ -21,19 +21,13 @@ create or replace function rowlock_digest(key text) returns bytea language sql s
     select case when octet_length(key) < 32 then convert_to(key, getdatabaseencoding()) else sha256(convert_to(key, getdatabaseencoding())) end
 $$;
 
--- rowlock_refuse names the row by its place among those that were checked together. locks.go parses the detail.
-create or replace function rowlock_refuse(stamped bigint, mine bigint, n bigint, total bigint) returns bigint language plpgsql as $$
-begin
-    raise serialization_failure using constraint = 'rowlock_fence', detail = format('Checked row %s of %s has fence %s', n, total, stamped),
-        message = format('the lock has been lost: the row has fence %s, not %s', stamped, mine);
-end $$;
-
 -- rowlock_fence checks a row's stamp. A read may raise it, and a write must find its own.
 -- "Not lower" would not do for a write: a row that was deleted and inserted again starts from 0.
 create or replace function rowlock_fence(stamped bigint, mine bigint, writing boolean) returns bigint language plpgsql as $$
 begin
     if stamped > mine or writing and stamped <> mine then
-        perform @home@.rowlock_refuse(stamped, mine, 1, 1);
+        raise serialization_failure using constraint = 'rowlock_fence',
+            message = format('the lock has been lost: the row has fence %s, not %s', stamped, mine);
     end if;
     return mine;
 end $$;
@@ -162,10 +156,7 @@ begin
         from unnest(relations, keys, writtens, fences) as asked(relation, key, written, fence)
         on conflict (relation, id) do update set written = excluded.written, fence = excluded.fence,
             previous = case stamp.written when excluded.written then stamp.fence else excluded.written end
-        returning ctid as place, previous, case
-            when writing and previous > fence then @home@.rowlock_refuse(previous, fence,
-                (select min(n) from unnest(keys) with ordinality as asked(key, n) where @home@.rowlock_digest(key) = stamp.id), cardinality(keys))
-            when operation <> 'NEW KEY' then @home@.rowlock_fence(previous, fence, writing) end
+        returning ctid as place, previous, case when operation <> 'NEW KEY' then @home@.rowlock_fence(previous, fence, writing) end
     )
     select array_agg(place), bool_or(previous = 0) into places, any_new from stamped;
     if operation = 'READ' and any_new and locks is not null then

@@ -36,7 +36,7 @@ func (l *Log) RollBack(since Moment, free func() error) error {
 // Unlock runs free, which gives back these keys if they were locked since a savepoint.
 func (l *Log) Unlock(since Moment, table keyspace.Table, keys []keyspace.Key, free func() error) error {
 	return l.record(since, free, func(open *openLog, freed Span) {
-		if !open.follows(table) {
+		if open.fences[table] == nil {
 			return
 		}
 		if len(open.unlocked)+len(keys) > mostUnlocked {

@@ -22,8 +22,8 @@ type Origin struct {
 // OriginOf takes a rowlock.Grant, and reports false if no transaction has returned that. Package rowlock sets it.
 var OriginOf func(grant any) (Origin, bool)
 
-// A Log has the fences of a transaction's writing grants in each table, from its first call for Increment there, and all that pgfence has used.
-// A stamp or a removal with one of those is the transaction's own, and no sign of a lost lock.
+// A Log has the fences of a transaction's writing grants in each table, from its first call for Increment there.
+// A stamp with one of those is the transaction's own, and no reason to refuse its increment.
 // It also has what the transaction has given back since that call: see frees.go. It is safe for concurrent use.
 type Log struct {
 	opened    atomic.Pointer[openLog] // so other transactions allocate nothing
@@ -32,66 +32,40 @@ type Log struct {
 	freeing   atomic.Int32            // calls of RollbackTo and Unlock that are under way
 }
 
-// A space is where fences can be compared.
-type space struct {
-	table keyspace.Table
-	shard int
-}
-
 type openLog struct {
 	mu         sync.Mutex
-	fences     map[space][]int64         // in rising order
-	since      map[keyspace.Table]Moment // each was opened
-	rolledBack []Span                    // apart, and in order
+	fences     map[keyspace.Table]map[int][]int64 // by shard, in rising order
+	since      map[keyspace.Table]Moment          // each was opened
+	rolledBack []Span                             // apart, and in order
 	unlocked   map[row]Span
 }
 
 // Open precedes a call for Increment.
 func (l *Log) Open(table keyspace.Table) {
-	l.allocate()
+	if l.opened.Load() == nil {
+		l.opened.CompareAndSwap(nil, &openLog{fences: map[keyspace.Table]map[int][]int64{}, since: map[keyspace.Table]Moment{}, unlocked: map[row]Span{}})
+	}
 	l.with(func(open *openLog) {
-		if !open.follows(table) {
-			open.since[table] = l.Now()
+		if open.fences[table] == nil {
+			open.fences[table], open.since[table] = map[int][]int64{}, l.Now()
 		}
 	})
-}
-
-func (l *Log) allocate() {
-	if l.opened.Load() == nil {
-		l.opened.CompareAndSwap(nil, &openLog{fences: map[space][]int64{}, since: map[keyspace.Table]Moment{}, unlocked: map[row]Span{}})
-	}
-}
-
-func (open *openLog) follows(table keyspace.Table) bool {
-	_, opened := open.since[table]
-	return opened
 }
 
 // Add follows a writing grant.
 func (l *Log) Add(table keyspace.Table, shard int, fence int64) {
 	l.with(func(open *openLog) {
-		if open.follows(table) {
-			open.add(space{table, shard}, fence)
+		if shards := open.fences[table]; shards != nil {
+			at, _ := slices.BinarySearch(shards[shard], fence)
+			shards[shard] = slices.Insert(shards[shard], at, fence)
 		}
 	})
-}
-
-// Use precedes sending a fence to storage.
-func (l *Log) Use(table keyspace.Table, shard int, fence int64) {
-	l.allocate()
-	l.with(func(open *openLog) { open.add(space{table, shard}, fence) })
-}
-
-func (open *openLog) add(in space, fence int64) {
-	if at, found := slices.BinarySearch(open.fences[in], fence); !found {
-		open.fences[in] = slices.Insert(open.fences[in], at, fence)
-	}
 }
 
 // After returns the fences above the given one.
 func (l *Log) After(table keyspace.Table, shard int, fence int64) (later []int64) {
 	l.with(func(open *openLog) {
-		all := open.fences[space{table, shard}]
+		all := open.fences[table][shard]
 		at, _ := slices.BinarySearch(all, fence+1)
 		later = slices.Clone(all[at:])
 	})
