@@ -12,7 +12,7 @@ func init() {
 			return grants.Origin{}, false
 		}
 		held := func(keys []Key) bool { return g.txn.Err() == nil && g.txn.log.Kept(g.call, g.table, keys) }
-		return grants.Origin{Table: g.table, Shards: g.shards, Began: g.txn.born, Log: &g.txn.log, Held: held}, true
+		return grants.Origin{Table: g.table, Shards: g.shards, Began: g.txn.born, Log: &g.txn.log, Call: g.call, Held: held}, true
 	}
 }
 

@@ -77,3 +77,4 @@ A second model read the changes that have a verdict here, and ran four of them.
 | `TestInACrowdACallReservesOnlyWhatStopsItAndStillGetsThrough` has its crowd at the call's own key, and not at another (rule 4.6). | The same assertions. Its former scene must now reserve all keys, which another test requires. |
 | `TestABranchThatWasResumedIsNotListedAsEnded` has one more case, and `TestVeryManyVictimsBehindASilentStandbyCostNeitherItNorTime` also asks that a bystander outlives a failover. | Stricter. |
 | `TestAStreamWhoseCallerNeverAcknowledgesIsEnded` took each message for an answer, and failed in 4 runs of 20 once [the node showed life while it reads](bugs/a-stream-on-a-thin-route-sent-its-backlog-for-ever.md). It now counts only messages that have answers, up to the same 80. | Not yet checked by another. |
+| `TestAWriteIsNotStaleForAnIncrementOfItsOwnTransaction` and `TestAReadIsNotStaleForARemovalByItsOwnTransaction` are as before cf7cc764, and marked again, since [that was undone](bugs/excusing-own-fences-let-a-stale-rival-write.md). The first one's check of a rival is now `TestAWriteIsStaleForARivalsIncrementThatFollowsItsOwn`, and `TestAReplacedRowRefusesAnEarlierRead` covers the second's. | Not yet checked by another. |

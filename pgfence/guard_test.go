@@ -214,6 +214,30 @@ func TestInstallTakesNoColumnOfTheUsersForFences(t *testing.T) {
 			b.must(errors.Join(b.update("balance = 7", 1), accounts.Install(b.Context(), b.db)))
 		}
 	}
+	for fence, refused := range map[int]bool{0: false, 120: true} {
+		for _, policy := range []string{"false", "current_setting('app.tenant') = 'a'"} {
+			scenes[fmt.Sprint(fence, " behind the policy ", policy)] = func(b bank) {
+				b.exec(anew + fmt.Sprintf(`alter table accounts add fence bigint default %d, enable row level security, force row level security;
+					create policy hides on accounts using (%s);
+					grant all on schema public to pg_database_owner; alter table accounts owner to pg_database_owner`, fence, policy))
+				err := accounts.Install(b.Context(), b.with("role", "pg_database_owner"))
+				if !refused {
+					b.must(errors.Join(err, b.update("balance = 7", 1)))
+				} else if err == nil || !strings.Contains(err.Error(), "would overwrite") {
+					b.Errorf("got %v, want the column refused", err)
+				}
+			}
+		}
+	}
+	scenes["refused in a table that is put below a guarded one"] = func(b bank) {
+		b.exec("create table plots (like accounts); insert into plots values (5000, 20, 120); alter table plots inherit accounts")
+		defer b.exec("drop table plots")
+		if err := accounts.Install(b.Context(), b.db); err == nil || !strings.Contains(err.Error(), "would overwrite") {
+			b.Errorf("got %v, want the column refused", err)
+		}
+		b.exec("comment on column plots.fence is 'pgfence'")
+		b.must(accounts.Install(b.Context(), b.db))
+	}
 	scenes["its own is accepted after the guard was dropped"] = func(b bank) {
 		b.must(b.update("balance = 7", 1))
 		b.exec("drop trigger rowlock_guard_rows on accounts; drop trigger rowlock_guard_statements on accounts")

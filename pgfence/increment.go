@@ -57,16 +57,17 @@ func (s *Stamp[ID]) increment(ctx context.Context, conn *pgx.Conn, origin grants
 	if err := s.complete(ctx, conn, s.table.cachedLayout); err != nil {
 		return statements, err
 	}
+	keys := make([]rowlock.Key, len(s.ids))
+	for i, id := range s.ids {
+		keys[i] = s.table.LockKey(id)
+	}
 	s.locks.Own = s.locks.ownFences(origin)
+	s.locks.Freed = !origin.Log.Kept(origin.Call, origin.Table, keys) // asked second, so that it covers the time of all those grants
 	if len(s.ids) > 0 && clock.Now().Sub(origin.Began) >= longTransaction {
 		var last int64
 		if err := conn.QueryRow(ctx, "select "+s.layout.home+"rowlock_seen_generation()").Scan(&last); err != nil {
 			s.layout.forget()
 			return statements, adviseInstall(err)
-		}
-		keys := make([]rowlock.Key, len(s.ids))
-		for i, id := range s.ids {
-			keys[i] = s.table.LockKey(id)
 		}
 		if origin.Held(keys) { // which proves something only after the query
 			s.locks.Seen = last

@@ -320,3 +320,22 @@ func TestAWriteIsNotStaleForAnIncrementOfItsOwnTransaction(t *testing.T) {
 		}
 	}})
 }
+
+func TestAWriteIsStaleForARivalsIncrementThatFollowsItsOwn(t *testing.T) {
+	scenes := map[string]func(bank){}
+	for _, ids := range [][]int64{{1}, {2, 1}} {
+		scenes[fmt.Sprint(ids)] = func(b bank) {
+			b.table = rowlock.Sharded(1)
+			txn := b.locks.Begin()
+			defer txn.Release(b.Context())
+			start := txn.Savepoint()
+			stamp := b.readUnder(b.hold(txn, rowlock.Exclusive, ids...), ids...)
+			b.must(b.send(b.increments(b.hold(txn, rowlock.Increment, 1), 1)))
+			b.must(errors.Join(txn.RollbackTo(b.Context(), start), b.credit(1)()))
+			b.wantStale(b.write(7, stamp))
+			b.wantStale(b.delete(stamp))
+			b.wantBalances(12, 20)
+		}
+	}
+	play(t, scenes)
+}

@@ -9,9 +9,10 @@ import (
 
 // A lockList names the locks that a write is made under. sql/removals.sql says what for.
 type lockList struct {
-	Rows []rowLock          `json:"rows"`           // in the order of the ids
-	Own  map[string][]int64 `json:"own,omitempty"`  // by space, the later fences of the same transaction
-	Seen int64              `json:"seen,omitempty"` // a generation of removals that had begun while the locks were still held
+	Rows  []rowLock          `json:"rows"`            // in the order of the ids
+	Own   map[string][]int64 `json:"own,omitempty"`   // by space, the later fences of the same transaction
+	Freed bool               `json:"freed,omitempty"` // the transaction may have given one of the locks back
+	Seen  int64              `json:"seen,omitempty"`  // a generation of removals that had begun while the locks were still held
 }
 
 type rowLock struct {

@@ -334,6 +334,14 @@ func TestThePinMovesWhileALongTransactionsIncrementWaitsForIt(t *testing.T) {
 	}})
 }
 
+// readAt leaves no stamp.
+func (b bank) readAt(level pgx.TxIsoLevel, grant rowlock.Grant, ids ...int64) error {
+	tx := b.snapshot(level)
+	defer tx.Rollback(b.Context())
+	_, _, err := pgfence.Read(b.Context(), tx, accounts, grant, ids, "balance", pgx.RowTo[int64])
+	return err
+}
+
 func TestAReplacedRowRefusesAnEarlierRead(t *testing.T) {
 	scenes := map[string]func(bank){}
 	for name, replace := range map[string]func(bank, pgfence.Stamp[int64]){
@@ -347,18 +355,46 @@ func TestAReplacedRowRefusesAnEarlierRead(t *testing.T) {
 		},
 	} {
 		scenes[name] = func(b bank) {
-			readAt := func(level pgx.TxIsoLevel, grant rowlock.Grant, ids ...int64) error {
-				tx := b.snapshot(level)
-				defer tx.Rollback(b.Context())
-				_, _, err := pgfence.Read(b.Context(), tx, accounts, grant, ids, "balance", pgx.RowTo[int64])
-				return err
-			}
 			paused, later := b.grant(1, 2), b.grant(1)
 			replace(b, b.readUnder(later, 1))
 			for _, level := range isolationLevels {
-				b.wantStale(readAt(level, paused, 1))
-				b.wantStale(readAt(level, paused, 2, 1))
-				b.must(errors.Join(readAt(level, paused, 2), readAt(level, later, 1)))
+				b.wantStale(b.readAt(level, paused, 1))
+				b.wantStale(b.readAt(level, paused, 2, 1))
+				b.must(errors.Join(b.readAt(level, paused, 2), b.readAt(level, later, 1)))
+			}
+		}
+	}
+	play(t, scenes)
+}
+
+func TestAGrantThatWasGivenBackOpensNoReplacedRowToAStaleRival(t *testing.T) {
+	scenes := map[string]func(bank){}
+	for _, mode := range []rowlock.Mode{rowlock.Exclusive, rowlock.Increment} {
+		for _, how := range []string{"RollbackTo", "Unlock"} {
+			scenes[fmt.Sprint(mode, " and ", how)] = func(b bank) {
+				txn := b.locks.Begin()
+				defer txn.Release(b.Context())
+				start := txn.Savepoint()
+				givenBack := b.hold(txn, mode, 1)
+				if how == "Unlock" {
+					b.must(txn.Unlock(b.Context(), start, b.table, rowlock.Int(1)))
+				} else {
+					b.must(txn.RollbackTo(b.Context(), start))
+				}
+				rival := b.grant(1)
+				held := b.hold(txn, rowlock.Exclusive, 1)
+				b.must(b.send(replacing(b.readUnder(held, 1), 1)))
+				if mode == rowlock.Increment {
+					for _, level := range isolationLevels {
+						b.wantStale(b.sendAt(level, b.increments(givenBack, 1)))
+					}
+				} else {
+					_, _, err := pgfence.Read(b.Context(), b.db, accounts, givenBack, []int64{1}, "balance", pgx.RowTo[int64])
+					b.wantStale(err)
+				}
+				b.wantStale(b.readAt(pgx.ReadCommitted, rival, 1))
+				b.must(b.send(b.increments(held, 1)))
+				b.wantBalances(1)
 			}
 		}
 	}

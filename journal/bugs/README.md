@@ -12,6 +12,9 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
+|  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
+|  | [A write is stale after an increment of its own transaction](a-write-is-stale-after-its-own-increment.md) |
+|  | [The libraries stay at a cut-off node after a rollback](the-libraries-stay-at-a-cut-off-node-after-a-rollback.md) |
 |  | [A REPEATABLE READ transaction cannot write under a stamp that the pool made after it began](a-repeatable-read-cannot-write-under-a-later-stamp.md) |
 |  | [A flipped bit outside a record's checksum splits etcd, on macOS](a-flipped-bit-outside-a-records-checksum-splits-etcd.md) |
 |  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
@@ -166,8 +169,9 @@ These are fixed.
 |  | [--max-queue refused the first call of a queue, and missed those that came from another key](max-queue-refused-the-first-and-missed-a-second-key.md) |
 |  | [pgfence's floors refused valid increments at every attempt](pgfences-floors-refused-increments-at-every-attempt.md) |
 |  | [A fold took the generation that a running batch had named](a-fold-took-the-generation-that-a-batch-had-named.md) |
-|  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
-|  | [A write is stale after an increment of its own transaction](a-write-is-stale-after-its-own-increment.md) |
+|  | [Excusing a transaction's own fences let a stale rival write, and hid a real loss](excusing-own-fences-let-a-stale-rival-write.md) |
+|  | [An increment under a grant that was given back let a stale rival write](an-increment-under-a-freed-grant-let-a-rival-write.md) |
+|  | [Install's check of the column fence failed under row security, and missed new children](installs-check-of-the-column-missed-rows.md) |
 |  | [pgfence took over a user's column named fence](pgfence-took-over-a-users-column.md) |
 |  | [pgfence's folds collided with other work](pgfences-folds-collided-with-other-work.md) |
 |  | [A registry's label stopped a node's start](a-registrys-label-stopped-a-nodes-start.md) |

@@ -8,6 +8,10 @@ Ids: none (found later). State: open.
 
 **Cause.** [The check of a first read](a-stale-read-could-stamp-a-replaced-row.md) goes by the lock key, and does not know the transaction's later fences. So that fix caused this.
 
-**Attempts.** To send those fences, as an increment does, changed nothing, since they are logged only from a call for `Increment`. To log them always has not been tried. The fix stays, since a stale write is worse.
+**Attempts.** To send those fences, as an increment does, changed nothing, since they are logged only from a call for `Increment`.
+cf7cc764 logged each fence that pgfence used, and a read sent the later ones. The test passed. But it [let a stale rival write, and made a client's memory grow](excusing-own-fences-let-a-stale-rival-write.md), so it was undone.
+Another attempt must excuse no removal for a grant that was given back, and a transaction knows which those are only from its first call for `Increment`. The check stays, since a stale write is worse.
+
+**Also.** An increment is refused in the same way if its grant is [only in doubt](an-increment-under-a-freed-grant-let-a-rival-write.md).
 
 **Test.** `TestAReadIsNotStaleForARemovalByItsOwnTransaction` in `pgfence`, marked as expected to fail.

@@ -2,6 +2,7 @@
 -- a stale increment, which has none. So whoever deletes a row, or gives it a new key, leaves an entry with its lock and its fence.
 --
 --  1. An increment is refused if its lock has an entry with a higher fence, unless that fence is of its own transaction.
+--     Even that refuses it if its lock may have been given back: a rival could have come between, whom the increment's fence would let in.
 --     It goes by the lock because PostgreSQL may have several spellings of one key.
 --  2. Only the latest generations of entries are kept. Each older entry is folded: it raises the floor of its space, which is its lock's
 --     table and shard. A floor counts as an entry for every key there. A new grant is above it, since a shard's fences rise.
@@ -116,7 +117,7 @@ $$;
 -- rowlock_check_removal is rule 1. It fails, or returns false.
 create or replace function rowlock_check_removal(removal rowlock_recent_removals, mine bigint, locks jsonb) returns boolean language plpgsql as $$
 begin
-    if not @home@.rowlock_is_own(locks, removal.space, removal.fence) then
+    if locks -> 'freed' is not null or not @home@.rowlock_is_own(locks, removal.space, removal.fence) then
         perform @home@.rowlock_fence(removal.fence, mine, false);
     end if;
     return false;

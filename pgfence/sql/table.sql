@@ -27,23 +27,48 @@ create or replace function rowlock_is_first_guard(trigger_name name, id oid) ret
     select trigger_name = 'fence' and pg_get_triggerdef(id) like '% WHEN ((new.fence < old.fence)) EXECUTE FUNCTION %refuse_stale()'
 $$;
 
+create or replace function rowlock_was_installed(relation oid) returns boolean language sql stable as $$
+    select exists (select from pg_attribute where attrelid = relation and attname = 'fence' and col_description(attrelid, attnum) = 'pgfence')
+        or exists (select from pg_trigger where tgrelid = relation and (starts_with(tgname, 'rowlock_guard') or @home@.rowlock_is_first_guard(tgname, oid)))
+$$;
+
+-- A policy can hide rows from a SELECT, or fail it. A new constraint sees them all, but keeps readers out until it is undone.
+create or replace function rowlock_column_has_data(relation regclass) returns boolean language plpgsql as $$
+declare
+    has_data boolean;
+begin
+    if not row_security_active(relation) then
+        execute format('select exists (select from only %s where fence <> 0)', relation) into has_data;
+        return has_data;
+    end if;
+    execute format('alter table %s add constraint rowlock_unused check (fence = 0) no inherit', relation);
+    raise sqlstate 'RLUND';
+exception
+    when check_violation then return true;
+    when sqlstate 'RLUND' then return false;
+end $$;
+
 -- rowlock_check_column refuses a column named fence that may be the user's own, in a table that nothing shows to have been installed.
+-- A table vouches for those below it. But its guard for rows was given to all of them, so one without a guard has come since, and may have brought its column.
 create or replace function rowlock_check_column(top regclass) returns void language plpgsql as $$
 declare
-    in_use boolean := (select atttypid <> 'bigint'::regtype from pg_attribute where attrelid = top and attname = 'fence');
+    suspect record;
 begin
-    if exists (select from pg_attribute where attrelid = top and attname = 'fence' and col_description(attrelid, attnum) = 'pgfence')
-        or exists (select from pg_trigger where tgrelid = top and (starts_with(tgname, 'rowlock_guard') or @home@.rowlock_is_first_guard(tgname, oid))) then
-        return;
-    end if;
-    if not in_use then
-        execute format('select exists (select from only %s where fence <> 0)', top) into in_use;
-    end if;
-    if in_use then
-        raise duplicate_column using message = format('pgfence would overwrite the column fence of %s: rename it. '
-            'Or, if it holds the fences of rowlock, run: comment on column %1$s.fence is ''pgfence''', top);
-    end if;
-    perform @home@.rowlock_check_column(inhrelid) from pg_inherits where inhparent = top;
+    for suspect in
+        with recursive tree(id, vouched) as (
+            select top::oid, @home@.rowlock_was_installed(top)
+            union select inhrelid, @home@.rowlock_was_installed(inhrelid) or vouched and not (
+                exists (select from pg_trigger where tgrelid = inhparent and starts_with(tgname, 'rowlock_guard_rows'))
+                and exists (select from pg_attribute where attrelid = inhrelid and attname = 'fence' and attislocal))
+            from pg_inherits join tree on inhparent = tree.id
+        )
+        select id::regclass, atttypid, relkind from tree join pg_class on pg_class.oid = id join pg_attribute on attrelid = id and attname = 'fence' where not vouched
+    loop
+        if (case when suspect.atttypid <> 'bigint'::regtype then true when suspect.relkind <> 'p' then @home@.rowlock_column_has_data(suspect.id) end) then
+            raise duplicate_column using message = format('pgfence would overwrite the column fence of %s: rename it. '
+                'Or, if it holds the fences of rowlock, run: comment on column %1$s.fence is ''pgfence''', suspect.id);
+        end if;
+    end loop;
 end $$;
 
 -- rowlock_install guards a table and all that are below it. It changes only what is missing: even an ALTER TABLE that

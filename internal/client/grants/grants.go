@@ -16,6 +16,7 @@ type Origin struct {
 	Shards int
 	Began  clock.Time                // its transaction
 	Log    *Log                      // of its transaction
+	Call   Span                      // that returned it
 	Held   func([]keyspace.Key) bool // whether these keys of the grant are sure to be held at this instant
 }
 

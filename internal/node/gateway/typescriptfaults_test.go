@@ -74,6 +74,23 @@ func TestTypeScriptLeavesANodeThatIsCutOffAfterCallsThatTookNothing(t *testing.T
 		console.log(kind === 'unavailable' ? 'ok' : kind);`, addr))
 }
 
+func TestTypeScriptLeavesANodeThatIsCutOffAfterGivingItsLocksBack(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	nodeCommand(t) // skip before starting a gateway
+	addr := serveInClear(t, gateway.Config{CutOff: func() bool { return true }})
+	balanced(t, []int{0}, fmt.Sprintf(`
+		await lock(await client.begin({ leaseMs }), 1);
+		const ways = [(txn, start) => txn.rollbackTo(start), (txn, start, key) => txn.unlock(start, table, [key])];
+		const kinds = await Promise.all(ways.map(async (giveBack, i) => {
+		  const txn = await new Client([%q]).begin({ leaseMs, signal: AbortSignal.timeout(20_000) }), start = await txn.savepoint();
+		  await lock(txn, 2 + i);
+		  await giveBack(txn, start, 2 + i);
+		  return lock(txn, 1).catch((err) => err.kind ?? String(err));
+		}));
+		console.log(kinds.every((kind) => kind === 'unavailable') ? 'ok' : kinds.join());`, addr))
+}
+
 func TestTypeScriptDoesNotSayThatAPrepareOrAttachThatCloseCutShortChangedNothing(t *testing.T) {
 	t.Parallel()
 	balanced(t, []int{0}, `
