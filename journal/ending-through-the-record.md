@@ -24,6 +24,11 @@ Each branch is listed with the number of an entry by which it has ended. A write
 A mirrored survivor has the victim's keys at the owner, and is on no cycle. But it is answered only once a standby has those keys. With an owner that reached no other node, such a call was still out after 12 s.
 To answer it would break rule 26.3 or cost it its copy, by [the argument for silent standbys](silent-standbys.md#why-no-evidence-is-enough). A call for a free key waits just as long.
 
+## A second model's reading
+
+The list is sound, since a promotion writes the same record, and the survivor's wait is needed. The bound of 128 is not shown to be: a key of its own in etcd has not been tried.
+So the drop in rule 26.9, and the exception that it makes in rule 26.2, are [weakened without a proof](bugs/some-rules-were-weakened-without-a-proof.md).
+
 ## Wrong guesses
 
 That the owner should keep a note of each end, and go by a branch's debts. The notes were [slow to find a waiter](bugs/a-late-waiter-is-slow-amid-thousands-of-releases.md), and the debts [missed releases](bugs/a-full-owner-lists-no-release.md) and [listed live branches](bugs/a-resume-does-not-take-back-a-listed-end.md).

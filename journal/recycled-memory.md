@@ -46,6 +46,14 @@ This is from a model-run reading of the code. It found no third bug.
 
 One reuse was deleted although no bug was known. All the calls of a stream shared one array of keys, which stayed in their requests. That was safe only because a whole table's grant happens not to read them.
 
+## Fields that outlive a reuse
+
+[A record kept a field that had been added later](bugs/a-recycled-record-made-an-open-range-final.md). Another model then read the pools field by field, and found no second bug. A record now gets a whole fresh value.
+
+These are still reset by name, so a new field must be added to their reset: the store's holdings, tables, thin grants and plan, the lock table's holdings and waits, a driver's call, and an owner's run.
+A wait's `queued` is cleared only if it was charged. A temporary check found it clean at every reuse, and a holding's lines too, through the tests of the lock table and the simulator.
+Two fields do keep old values, harmlessly: `Wait.plannedAt` until the wait is planned, and `review.next`, which only says where a round of all the waits begins.
+
 ## Overwriting in every build
 
 A build tag would keep the cost out of production. But the tests of whole clusters run the real binary, and to overwrite a message that is in the cache is one more short copy.

@@ -54,6 +54,8 @@ Either might [end a cycle beside prepared locks](bugs/a-silent-standby-beside-pr
 A third model then checked that version, 04cc9475. It found that [the longer queue could evict a copy](bugs/a-crowded-standby-discarded-prepared-locks.md), and that a standby which had long been silent was dropped at once at a verdict.
 The 0.7 s now count from the verdict. It also judged that the argument for rule 26.9 is no proof while those two options are untried, so [that loss counted as a bug](bugs/a-victim-can-cost-mirrored-locks-their-standby.md). Victims now [end through the record](ending-through-the-record.md).
 
+A later model read the argument again. It holds for grants: one that is answered before a second node has it can be lost with the owner. So far rule 26.7 rightly gives way. It does not hold for keys that are freed, since etcd can tell the copy of those.
+
 ## A wrong guess
 
 A candidate for a silent standby was at first given only 0.3 s to answer, in place of 2 s. But that time includes its dial, so over a long route with TLS no candidate would ever have been named.

@@ -70,11 +70,24 @@ A second model read the changes that have a verdict here, and ran four of them.
 | Two heavy tests of `clustertest` run alone, and `TestCallersThatWaitForLocksAreNoOverload` prepares its holder. A test of RESUME expects waits to stay. | The first three have **easier conditions.** The last is as strict. |
 | The test of a prepared transaction's remains signals both nodes before it waits for either. Once the first kill took 0.9 s, so the shard was promoted and rightly lost nothing. | As strict. |
 | `TestNoMemberOfEtcdAnswersFromARecordWhoseHeaderIsDamaged` waited for the record to reach the database's file, which it no longer does. It now asks the member whether its database has it, and flips it in every file of etcd's. It skips outside Linux. | As strict on Linux: both of its cases still fail without the fix. |
-| `TestSilentKeepersGetNoChangeOfASettingRefused` was expected to fail, and now passes. It judges speed, so it has become a benchmark with the same steps. `TestASaveWaitsForSilentKeepersOnlyIfItNeedsThem` checks its cause in simulated time. | Not yet checked by another. |
-| `TestAMoveDoesNotTakeAnotherToTheSameNodeForItsOwn` expects the advice to name another node, which fixed coordinators now take. | Not yet checked by another. |
-| `TestTheOthersStartBesideACoordinatorWhoseDiskIsReadOnly` repeats the `mount` that sets its fault up. At de84848f that found the disk busy in 2 runs of 60, for up to 31 ms after its node had ended. No check of the product has changed. | Not yet checked by another. |
+| `TestSilentKeepersGetNoChangeOfASettingRefused` was expected to fail, and now passes. It judges speed, so it has become a benchmark with the same steps. `TestASaveWaitsForSilentKeepersOnlyIfItNeedsThem` checks its cause in simulated time. | Accepted. CI took either outcome of the old one, and now checks the cause. The benchmark passed three times, in under 1.6 s. |
+| `TestAMoveDoesNotTakeAnotherToTheSameNodeForItsOwn` expects the advice to name another node, which fixed coordinators now take. | As strict. |
+| `TestTheOthersStartBesideACoordinatorWhoseDiskIsReadOnly` repeats the `mount` that sets its fault up. At de84848f that found the disk busy in 2 runs of 60, for up to 31 ms after its node had ended. No check of the product has changed. | As strict. |
 | `TestAHolderInABacklogHoldsNobodyUp` wants the holder's call granted, where it wanted `ErrYield` (rule 22.2). | Stricter. The waiter has the same 20 ms. |
 | `TestInACrowdACallReservesOnlyWhatStopsItAndStillGetsThrough` has its crowd at the call's own key, and not at another (rule 4.6). | The same assertions. Its former scene must now reserve all keys, which another test requires. |
 | `TestABranchThatWasResumedIsNotListedAsEnded` has one more case, and `TestVeryManyVictimsBehindASilentStandbyCostNeitherItNorTime` also asks that a bystander outlives a failover. | Stricter. |
 | `TestAStreamWhoseCallerNeverAcknowledgesIsEnded` took each message for an answer, and failed in 4 runs of 20 once [the node showed life while it reads](bugs/a-stream-on-a-thin-route-sent-its-backlog-for-ever.md). It now counts only messages that have answers, up to the same 80. | Not yet checked by another. |
 | `TestAWriteIsNotStaleForAnIncrementOfItsOwnTransaction` and `TestAReadIsNotStaleForARemovalByItsOwnTransaction` are as before cf7cc764, and marked again, since [that was undone](bugs/excusing-own-fences-let-a-stale-rival-write.md). The first one's check of a rival is now `TestAWriteIsStaleForARivalsIncrementThatFollowsItsOwn`, and `TestAReplacedRowRefusesAnEarlierRead` covers the second's. | Not yet checked by another. |
+| `TestAStreamWhoseCallerNeverAcknowledgesIsEnded` took each message for an answer, and failed in 4 runs of 20 once [the node showed life while it reads](bugs/a-stream-on-a-thin-route-sent-its-backlog-for-ever.md). It now counts only messages that have answers, up to the same 80. | As strict. |
+
+## From de84848f to 432fcf41
+
+A second model read the tests that were changed or unmarked, and agrees with their rows above. It rejected none, and ran none without its fix.
+
+| change | verdict |
+| --- | --- |
+| The oracle's two new allowances | Accepted. Rule 7.5 and the 0.3 s after a failover are both in the documents of e3ee674e. |
+| The test of a damaged header in etcd | Accepted. The flip no longer reaches the live database, which is the fix, so it says nothing of a flip in memory. |
+| `TestAWriteIsNotStaleForAnIncrementOfItsOwnTransaction` wants `ErrInvalid`. | Stricter, but the write is still refused. |
+| The case of 3df8beb's external etcd with empty folders runs `init` first. | **Easier** than when it was added, after de84848f: it needs an operator. The case with folders is unchanged. |
+| The other unmarked tests, and the patches of planted bugs | As strict, or stricter. |

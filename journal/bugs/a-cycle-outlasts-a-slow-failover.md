@@ -24,3 +24,5 @@ That holds for any setting of 2 s or more. It says nothing of the settings betwe
 **Test.** `TestACycleEndsInTimeThoughItsOwnerPausesUnderTheLongestLease` in `lab/sim/world`.
 
 **The grace.** For 0.6 s after a failover, the victim of a cycle through that shard now keeps its locks only until its owner's lease ends, or for 0.3 s. No trust reaches further. That saves 0.3 to 0.5 s, unless that owner has a long lease too (`TestADeafVictimOfACycleThatHasMetAFailoverKeepsItsLocksOnlyWhileItTrustsThem`).
+
+**A second model's reading.** It is true that no member can be granted its key in time. But rule 12.1 asks only that a member is aborted, which needs no grant. So this is no proof that the rule must give way, and the bug stays open.

@@ -17,3 +17,5 @@ A later check showed the same on the stream, for 40 of 40 names. TypeScript gave
 
 **Still open.** A caller that sends no `revision`, as the libraries of e3ee674e do, still loses its transaction to its own late request. `TestALateCopyOfAnAttachWithoutARevisionLeavesTheTransactionToItsRepeat` shows that.
 A second model checked the argument, and found that it holds: that test sends just what two recoveries would. The only way out is to refuse every request without the field. That was turned down, since no earlier program could then recover at all, where now it must attach once more.
+
+**A third model's reading.** The argument holds. To prefer the earlier request would break rule 27.7, and to serve both would let two callers trust one lock. The `ABORTED` is true, and no lock is lost. It reaches only requests without `revision`.

@@ -27,3 +27,5 @@ It was not kept either. A shard with deadlocks would move up to 0.8 s later, and
 **Why the second case has no fix while moves go through etcd.** The owner has sent the write that hands the shard over, and has no answer. If that write has taken effect, the next owner may be granting the victim's key, so this one must not.
 If it has not, the shard may yet come back here or fail over, so the next owner must not either. Neither can tell which before etcd answers. So the 0.8 s give way, or a key could be held twice.
 For as long, a call for a free key of that shard waits too.
+
+**A second model's reading.** The argument holds from when the hand-over is sent until one of the two nodes learns its outcome. It does not reach the first case, or the part of a freeze before that write, when the owner could still give the move up. So the bug stays open.

@@ -23,7 +23,10 @@ An id in the folder is copied with it, so no node can tell which. In the first h
 In the second, the other folders are copied at that moment. Then n4 returns and saves a setting, and after a power loss the others start on their copies before it does.
 They have the same folders, and get the same messages, in both. So they either wait in the first, or lose a setting in the second, though n4's folder is good and nobody has given it up.
 To bar n4 from being a keeper again would lose the same setting. Only an operator knows that the folder has left its old address, and `rowlock give-up` says just that.
-The argument needs a copied folder, which the manual forbids. But so does every loss that the wait for absent keepers prevents. No second reader has checked it yet.
+The argument needs a copied folder, which the manual forbids. But so does every loss that the wait for absent keepers prevents.
+
+**A second model's reading of that.** It holds for any fix that forgets n4 and lets it become a keeper again. It does not rule out barring n4 for good: every keeper's folder is then old in the second history, and that loss is a stated limit.
+But the cluster would then give a keeper up without an operator, and the wait is the safer choice. So it stays, and stays listed.
 
 **Why a recovery may not forget.** In a recovery that is not forced, `--stopped` promises only that a node is not running just then. Its folder stays good, and it may return.
 Suppose that it is forgotten, and the other folders are copied. It returns, becomes a keeper again, and saves a setting. After a power loss the others start on their copies, and lose that setting, which is [the bug](copies-do-not-wait-for-a-keeper-that-had-left.md) that the absent keepers have mended.

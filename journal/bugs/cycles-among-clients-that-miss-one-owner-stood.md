@@ -14,3 +14,6 @@ And a call that waits for a listing reports each shard whose `PREPARE` is out.
 **Cost.** Two clients that are cut off crosswise get `ErrUnavailable` after about 1.4 s even if their keys make no cycle. They keep their locks.
 
 **Tests.** `TestACycleEndsInTimeThoughEachMemberIsCutOffFromTheOwnerThatItAsks` and `TestAPreparedCallForANewShardThatIsOutOfReachEndsItsCycleInTime` in `lab/sim/world`. The oracle had excused both cases, and no longer does.
+
+**A second model's reading.** The cycles end, and the error is true. But nothing shows that a call on no cycle must fail, where rule 18.7 let it wait. [The proof for silent clients](../lost-waits.md#what-no-protocol-can-do) needs a call that no survivor knows of.
+These clients run, know their keys, and reach an owner that already asks the other one for them, so the keys could go the same way. That cost counts as [a rule weakened without a proof](some-rules-were-weakened-without-a-proof.md).

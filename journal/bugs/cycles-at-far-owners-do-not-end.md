@@ -17,3 +17,5 @@ That does not reach two cases. With one far owner at up to 0.5 s, the near one c
 At any distance, a verdict that is too old could fail one waiting call and make no victim, as rule 12.7 does. None of these has been built.
 
 **Test.** `TestACycleEndsInTimeThoughItsOwnersAreFarFromTheCoordinators` in `lab/sim/world`.
+
+**A second model's reading.** The bound holds for an owner's verdict on waits that may end at any moment, as rule 13.2 has them. It overlooks that an owner could promise to keep a wait and its obstacle for a time, as with a lease. That would delay a withdrawal or a release, which ranks below the 2 s. So the bug stays open at every distance.

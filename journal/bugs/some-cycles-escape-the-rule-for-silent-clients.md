@@ -34,3 +34,5 @@ To keep the 2 s, an awaited transaction would have to be aborted after 0.8 s of 
 - A move could carry the waits of prepared branches. That brings back `owner/carry.go`, whose stale waits made false victims.
 
 **Tests.** `TestAFailoverLateInASilenceDoesNotProlongItsCycle`, `TestACycleEndsInTimeThoughOneMemberIsSilentAndTheOtherMissesItsOwner` and `TestAMoveHidesNoCycleThroughAPausedPreparedMember` in `lab/sim/world`, and `TestASilentCallerWithALongLeaseHoldsUpNoOtherHolder` in `internal/node/gateway`, are marked as expected to fail.
+
+**A second model's reading.** The three steps show a conflict, but not that the 2 s must lose it. Rule 17.2's pause and rule 17.5's longer lease both rank below them. Step 3 also overlooks that the waiter's call could fail with no victim, as under rule 12.7. All four cases stay open.

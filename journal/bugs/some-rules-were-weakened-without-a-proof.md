@@ -23,3 +23,10 @@ Ids: none (found later). State: open.
 Rules 17.2, 17.9 and 27.2 were weakened again after e3ee674e. [Part of that is now restored or argued](../pauses-at-a-change-of-owners.md), but not two cases at a planned move. A second model did not accept the argument for rule 17.2's exception in a wait for an absent shard, so all of that is open too.
 Its marked test is `TestAClientMayPauseLongAfterItsCallBeganToWaitForAnAbsentShard` in `internal/core/owner`, and that of rule 27.2 is `TestAMoveHidesNoCycleThroughAPausedPreparedMember`.
 `TestAClientThatOnlyTheFormerOwnerHasHeardMayPauseAtTheEndOfASlowMove` in `internal/core/owner` is marked as expected to fail. `TestAClientThatTheNextOwnerHasHeardMayPauseAtTheEndOfASlowMove` has the case that is restored.
+
+A second model also did not accept these two, which are weaker than at e3ee674e.
+
+| rule | what is not shown to be necessary | marked test |
+| --- | --- | --- |
+| 18.7 | Rule 12.7 [fails a running client's call that is on no cycle](cycles-among-clients-that-miss-one-owner-stood.md). No fix has been tried. | `TestCallsThatAreCutOffCrosswiseWaitIfTheyMakeNoCycle` in `lab/sim/world` |
+| 26.2 | Rule 26.9 [drops a standby for a victim that the list has no room for](../ending-through-the-record.md#a-second-models-reading). | `TestVeryManyVictimsBehindASilentStandbyCostNeitherItNorTime` in `internal/core/owner` |

@@ -66,3 +66,24 @@ func TestNoNewCallPassesTheBacklogOfALongOutage(t *testing.T) {
 		t.Error("the later call for the key was granted first")
 	}
 }
+
+// Rule 18.7, if rule 12.7 acted only on cycles.
+func TestCallsThatAreCutOffCrosswiseWaitIfTheyMakeNoCycle(t *testing.T) {
+	suite.KnownIssue(t)
+	d := newBed(1, time.Millisecond)
+	d.nameStandbys()
+	tables := d.apart(2)
+	members := []*txn{d.begin(d.Clients[0]), d.begin(d.Clients[1])}
+	for i, m := range members {
+		m.Durable = true
+		d.take(m, tables[i], 1)
+	}
+	var outcomes []*error
+	for i, m := range members {
+		d.Partition(m.client.Host, d.etcd.shards[tables[1-i]].owner.node.Host, 3*time.Second)
+		outcomes = append(outcomes, m.outcomeOf(tables[1-i], 2))
+	}
+	if d.run(8 * time.Second); *outcomes[0] != nil || *outcomes[1] != nil {
+		t.Errorf("their calls: %v, and %v", *outcomes[0], *outcomes[1])
+	}
+}
