@@ -11,6 +11,7 @@ import (
 
 	"rowlock/examples/ledger/books"
 	"rowlock/lab/peer"
+	"rowlock/lab/suite"
 )
 
 // booksBy returns books that reach each database by another URL than its own.
@@ -45,13 +46,22 @@ func TestALargeSettlementCommitsWhateverTheDefaultIsolation(t *testing.T) {
 
 // Nobody calls Recover here, so a prepared part that gets none of PgBouncer's 20 connections stays for good.
 func TestPaymentsEndWithMorePayersThanPgBouncerHasConnections(t *testing.T) {
+	payThroughPgBouncer(t, "cache_describe")
+}
+
+func TestPaymentsInTheSimpleProtocolEndBehindPgBouncer(t *testing.T) {
+	suite.KnownIssueByTiming(t)
+	payThroughPgBouncer(t, "simple_protocol")
+}
+
+func payThroughPgBouncer(t *testing.T, mode string) {
 	t.Parallel()
 	const payers = 32
 	b := booksBy(t, 3, payers*databases, func(url string) string {
 		url, stop, err := peer.ScratchPgBouncer(t.Context(), url)
 		check(t, err)
 		t.Cleanup(stop)
-		return fmt.Sprint(url, "&default_query_exec_mode=cache_describe&pool_max_conns=", payers)
+		return fmt.Sprint(url, "&default_query_exec_mode=", mode, "&pool_max_conns=", payers)
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -11,6 +11,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Many silent cuts in a row outlast a lease in the libraries](many-silent-cuts-in-a-row-outlast-a-lease.md) |
+|  | [The ledger starves PgBouncer in the simple protocol](the-ledger-starves-pgbouncer-in-the-simple-protocol.md) |
 |  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
 |  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
 |  | [A write is stale after an increment of its own transaction](a-write-is-stale-after-its-own-increment.md) |

@@ -4,7 +4,7 @@ Ids: none (found later). State: open.
 
 **Found by** the simulator, under [the narrower oracle](../standbys-in-the-simulator.md).
 
-[The latest figures](#at-de84848f) are at the end. Every failure from `c64af51d` to `0e45de24` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
+[The latest figures](#at-432fcf41) are at the end. Every failure from `c64af51d` to `0e45de24` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
 None in these sweeps broke exclusion or a fence, or brought a transaction back.
 
 Any change to the core gives a seed another course, so replay one at its commit: `rowlock-lab sim --seed N`. A core plays about 60 seeds a second. Its profile is flat, so the search was made narrower and not faster:
@@ -191,3 +191,23 @@ The late cycles were sorted by their faults. Only those that are named were read
 
 With these changes alone, 4 of the 20,000 seeds from 600,000,000 fail, where 6 did. With the other fixes since de84848f, 6 of 20,000 from 620,000,000 fail: five late cycles, and a call that is passed once too often (620012529).
 The earlier rate would give about 9, so that sample is too small to show a fall.
+
+## At 432fcf41
+
+| seeds | failed | late cycles | aborts for which the oracle sees no reason | a call passed too often | others |
+| --- | --- | --- | --- | --- | --- |
+| 1,000,000 from 700,000,000 | 354 | 300 | 17 | 25 | 12 |
+| 100,000 from 1,700,000,000 | 76 | 59 | 16 | 1 | 0 |
+| 100,000 from 2,700,000,000 | 38 | 35 | 0 | 3 | 0 |
+
+None broke exclusion or a fence. The 33 aborts are new since 2f8b2c89, and all say that the client was silent. One like them, seed 10360, was within rule 12.6, which the oracle credits only once the keys are free. These were not traced, and nor were the others:
+
+| seeds | what the oracle says |
+| --- | --- |
+| 700787344 | A promotion dropped a mirrored transaction. It fails at de84848f too. |
+| 700309879, 700800402 | A copy differs from its owner in a transaction's locks, or in a verdict. Likewise. |
+| 700732956, 700899650, 700930946 | Calls had not ended after 30 s. The last two have round trips of over 0.55 s. |
+| 700304407 | A transaction is over its exact limit on a sharded table. |
+| 700572839 | No owner knows of a holder's wait. |
+| 700281606, 700369560 | A call waits for one that is stuck at other keys. |
+| 700193036, 700836239 | A retry came back late, and a needless report was sent. |

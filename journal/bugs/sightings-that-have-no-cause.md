@@ -42,3 +42,5 @@ An `Attach` that is cut short by `Close` may say `ErrAborted` of a whole transac
 - A `Prepare` whose other shards' leases end in a break of 2 s is aborted, but its home keeps its keys for 10 s after the `Release`. That repeats. Rule 27.8 allows it of a client that has gone. `lose` does not set `frees`, as `condemned` does.
 - `Prepare` aborted four transactions that held nothing in the lost home of their name, which had no standby for want of memory. `takePrepared` seems to count an empty home as holding.
 - `rowlock locks` once listed nothing, without INCOMPLETE, while etcd started afresh.
+
+**In CI just after 432fcf41, under the race detector and beside a sweep on 24 cores.** `TestASilentClientLosesJustTheLocksThatAHolderWaitsFor` failed again, and so did `TestACycleThatATimeoutHasOpenedHasNoVictim`. Both are unchanged.
