@@ -100,7 +100,11 @@ func (n *node) routes(inspector *inspect.Inspector) *http.ServeMux {
 // ownCluster refuses a request that is meant for another cluster. Nodes always say which they mean, and operators need not.
 func (n *node) ownCluster(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if meant := r.Header.Values(api.ClusterHeader); len(meant) > 0 && meant[0] != n.id() {
+		meant := r.Header.Values(api.ClusterHeader)
+		if followed := r.Header.Get(api.FollowsHeader); followed != "" && !n.supervisor.Disk().Cluster.Replaces(followed) {
+			meant = append(meant, followed)
+		}
+		if len(meant) > 0 && meant[0] != n.id() {
 			http.Error(w, fmt.Sprintf("this node belongs to the cluster %q, not %q", n.id(), meant[0]), http.StatusConflict)
 			return
 		}

@@ -226,29 +226,33 @@ func (d *Driver) attempt(addr string) (*transport.Conn, error) {
 	return stream, err
 }
 
-func (d *Driver) open(ctx context.Context, addr string, accepted func()) (_ *transport.Conn, err error) {
-	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	var raw net.Conn
-	if d.config.Dial != nil {
-		raw, err = d.config.Dial(connecting, addr)
-	} else {
-		// No keep-alives: a link that is in use has its lease, and one that is not should be silent.
-		raw, err = (&net.Dialer{KeepAlive: -1}).DialContext(connecting, "tcp", addr)
-	}
+func (d *Driver) open(ctx context.Context, addr string, accepted func()) (*transport.Conn, error) {
+	raw, config, err := d.dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
 	accepted()
-	var config *tls.Config
-	if d.config.TLS != nil {
-		config = d.config.TLS()
-	}
-	if config != nil && config.ServerName == "" {
-		config = config.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(addr)
-	}
 	greeting, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	return transport.Client(greeting, raw, config)
+}
+
+// dial returns a new connection, and the TLS to speak on it, which is nil for none.
+func (d *Driver) dial(ctx context.Context, addr string) (raw net.Conn, config *tls.Config, err error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if d.config.Dial != nil {
+		raw, err = d.config.Dial(ctx, addr)
+	} else {
+		// No keep-alives: a link that is in use has its lease, and one that is not should be silent.
+		raw, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+	}
+	if err != nil || d.config.TLS == nil {
+		return raw, nil, err
+	}
+	if config = d.config.TLS(); config != nil && config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	return raw, config, nil
 }

@@ -26,6 +26,18 @@ func (h *Holder) Directory() Directory {
 	return d
 }
 
+// Cluster returns the cluster's id.
+func (d Directory) Cluster() string { return d.cluster }
+
+// Owners lists the addresses of the nodes that have shards.
+func (d Directory) Owners() (addrs []string) {
+	for _, r := range d.routes {
+		addrs = append(addrs, r.Addr)
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
 // Learn takes in another Holder's Directory. A new Holder then needs no seed, which may have died
 // or may lead to another cluster by now: it follows only the cluster that the other does.
 func (h *Holder) Learn(d Directory, now clock.Time) {
