@@ -11,6 +11,7 @@
 //	/rowlock/map/seating      record.Seating
 //	/rowlock/map/keepers      record.Keepers
 //	/rowlock/map/grantors     record.Coordinators, with an external etcd: the nodes that grant leases
+//	/rowlock/map/marks        record.Marks of the raft group before. Each counts until its shard has a record
 //	/rowlock/map/placed       with an external etcd: the tally of the map's records
 //	/rowlock/map/version      written with every change to the map
 //	/rowlock/heartbeats/ADDR  written just before a failover
