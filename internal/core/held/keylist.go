@@ -71,16 +71,6 @@ func (l *keyList) firstIn(r keyspace.Range) (k keyspace.Key, found bool) {
 	return k, false
 }
 
-// countIn returns how many keys of l lie in r.
-func (l *keyList) countIn(r keyspace.Range) int {
-	from := l.seek(0, r.Lo)
-	to := l.seek(from, r.Hi)
-	if to < l.len() && l.at(to) == r.Hi {
-		to++
-	}
-	return to - from
-}
-
 // common yields the positions of those of keys that l has too. Each list leaps to the other's next key.
 func (l *keyList) common(keys []keyspace.Key) iter.Seq[int] {
 	return func(yield func(int) bool) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/net/wire"
 	"rowlock/lab/sim/meter"
 )
 
@@ -97,20 +96,6 @@ func TestLargeRangesAbsorbInStepsThatDoNotGrowWithTheKeys(t *testing.T) {
 		}
 		small, large := longestStep(40_000), longestStep(160_000)
 		must(t, large < 2*small, "four times the keys take a step of %d units of work, against %d", large, small)
-	})
-}
-
-func TestLargeCountAtTheExactLimitLooksAtFewKeys(t *testing.T) {
-	const n = 200_000
-	metered(t, func() {
-		r, keys := newRig(plenty, Limits{Budget: keyspace.DefaultBudget, ExactLimit: n}), scatteredAccounts(n)
-		b := r.Begin()
-		r.lockInCalls(t, b, shared, keys)
-		expect(t, r.lock(b, exclusive, account(0), account(40)), Fits)
-		h, _ := r.begin(b, testTable)
-		r.ask.Room, r.ask.Claims = wire.Room_COUNT, []Claim{{Mode: shared, Keys: []keyspace.Key{account(n + 1)}}}
-		work := meter.Count(func() { expect(t, r.finish(h), Fits) })
-		must(t, work <= meter.Bound, "the count does %d units of work", work)
 	})
 }
 

@@ -66,54 +66,20 @@ func TestRangeRelievesAHoldingAtItsLimit(t *testing.T) {
 	must(t, b.Holding(testTable).Entries() == 3 && b.Weight() == 103, "it has %+v", b.Holding(testTable).Summary())
 }
 
-func TestRangeRelievesACoarsenedHoldingAtItsLimitWithinItsBound(t *testing.T) {
+// Rule 9.4. The coarsened range has the two spare endpoints, so none are left to lend.
+func TestACoarsenedHoldingAtItsLimitIsRefusedARange(t *testing.T) {
 	r := newRig(plenty, Limits{Budget: 100})
 	b := r.Begin()
 	expect(t, r.lock(b, exclusive, keysFrom(5000, 101, 1)...), Fits)
 	expect(t, r.lock(b, shared, keysFrom(0, 100, 1)...), Fits)
-	expect(t, r.lock(b, shared, key(100)), OverLimit)
-	expect(t, r.lockRange(b, shared, 99, 300), OverLimit)
-	must(t, r.plan.Displaced == nil, "one key is to make room for a range")
 	expect(t, r.lockRange(b, shared, 0, 1000), OverLimit)
-	h, displaced := b.Holding(testTable), r.plan.Displaced
-	r.ask.Claims, r.ask.Retry = r.claims[:], &Retry{Displaced: displaced}
-	expect(t, r.finish(h), Fits)
-	must(t, h.Entries() == 102 && b.Weight() == 203 && h.Holds(key(1000)), "it has %+v", h.Summary())
-	tooMany := Change{op: opAdd, mode: shared, first: 2, keys: keysFrom(500, 3, 1)}
-	outside := Change{op: opAdd, mode: shared, first: 2, keys: keysFrom(1001, 1, 1)}
-	tooStrong := Change{op: opAdd, mode: exclusive, first: 2, keys: keysFrom(500, 1, 1)}
-	for _, wrong := range [][]byte{tooMany.Append(nil), outside.Append(nil), tooStrong.Append(nil), {1}} {
-		r.Restore(h, r.calls, Displaced{wrong})
-		must(t, h.Entries() == 102, "%x has been put back", wrong)
-	}
-	r.Restore(h, r.calls, displaced)
-	r.Undo(h, r.calls, r.calls, nil)
-	must(t, h.Holds(key(0)) && !h.Holds(key(1000)) && h.Entries() == 102 && b.Weight() == 201, "the failure of its call has left %+v", h.Summary())
-	r.Undo(h, 2, r.calls, nil)
-	must(t, h.Entries() == 2, "a rollback has left %+v", h.Summary())
-}
+	h := b.Holding(testTable)
+	must(t, h.Entries() == 102 && h.Holds(key(0)) && !h.Holds(key(1000)), "the refusal has left %+v", h.Summary())
 
-func TestARangeDisplacesALaterCallsKeysOnlyOnceThatHasReturned(t *testing.T) {
-	r := newRig(plenty, Limits{Budget: 100})
-	b := r.Begin()
-	expect(t, r.lock(b, exclusive, keysFrom(5000, 101, 1)...), Fits)
-	h, ranging := b.Holding(testTable), r.calls+1
-	ask := func(call uint64, c Claim) Status {
-		r.ask = Ask{Call: call, Floor: ranging, Claims: []Claim{c}}
-		r.Prepare(h, &r.ask)
-		return r.finish(h)
-	}
-	expect(t, ask(ranging+1, Claim{Mode: shared, Keys: keysFrom(0, 100, 1)}), Fits)
-	over := Claim{Form: Explicit, Mode: shared, Range: boundsOf(keysFrom(0, 1000, 1))}
-	expect(t, ask(ranging, over), OverLimit)
-	r.ask.Claims, r.ask.Retry = []Claim{over}, &Retry{Displaced: r.plan.Displaced}
-	expect(t, r.finish(h), OverLimit)
-	r.ask.Claims, r.ask.Retry.Returned = []Claim{over}, []uint64{r.plan.Pending[0], r.plan.Pending[0] + 1}
-	r.Prepare(h, &r.ask)
-	expect(t, r.finish(h), Fits)
-	r.Restore(h, ranging, r.ask.Retry.Displaced)
-	r.Undo(h, ranging, ranging, nil)
-	must(t, h.Entries() == 102 && h.Holds(key(0)), "the failure of the range's call has freed keys that a later call was granted")
+	r.Undo(h, 2, 2, keysFrom(0, 2, 1))
+	expect(t, r.lockRange(b, shared, 0, 1000), Fits)
+	expect(t, r.lock(b, shared, key(2000)), Fits)
+	must(t, h.Entries() == 5, "with room for its two ends, the range has left %+v", h.Summary())
 }
 
 // Rule 1. The range gets the record of another transaction's call, which was known to have returned.
@@ -121,7 +87,7 @@ func TestNoCallReliesOnAnOpenRangeWhoseRecordIsUsedAgain(t *testing.T) {
 	r := newRig(plenty, usualLimits)
 	besideCall1 := func(b *Branch, call uint64, c Claim, returned ...uint64) *Holding {
 		h, _, _, _ := r.Open(b, testTable)
-		r.ask = Ask{Call: call, Floor: 1, Claims: []Claim{c}, Retry: &Retry{Returned: returned}}
+		r.ask = Ask{Call: call, Floor: 1, Claims: []Claim{c}, Returned: returned}
 		r.Prepare(h, &r.ask)
 		expect(t, r.finish(h), Fits)
 		return h

@@ -221,10 +221,6 @@ func (m *model) try(x *modelTxn, c *modelCall) bool {
 	h, p := c.holding, &m.plan
 	m.store.Plan(h, &c.ask, p)
 	after := m.checkPlan(x.naive[h.Table.ID], c)
-	if p.Displaced != nil {
-		m.checkDisplacing(x, c)
-		return false
-	}
 	if p.Status == Fits && (m.checkConflicts(x, h, after) || pick(m, false, false, false, true)) {
 		must(m.t, m.store.Keep(h, &c.ask) == Fits, "a call cannot wait")
 		x.waiting, c.waited = append(x.waiting, c), true
@@ -242,28 +238,6 @@ func (m *model) try(x *modelTxn, c *modelCall) bool {
 	}
 	m.store.Discard(&c.ask)
 	return p.Status == Fits
-}
-
-// checkDisplacing grants a range that fits only in place of some entries, and takes it back. The next check requires that nothing has changed.
-func (m *model) checkDisplacing(x *modelTxn, c *modelCall) {
-	h, p, a := c.holding, &m.plan, &c.ask
-	defer m.store.Discard(a)
-	before := x.naive[h.Table.ID]
-	a.Retry = &Retry{Displaced: p.Displaced}
-	m.store.Plan(h, a, p)
-	if slices.ContainsFunc(a.Retry.Displaced.changes(), func(c Change) bool { return c.first >= a.floor() }) {
-		must(m.t, p.Status == OverLimit && p.Pending != nil, "a range that would displace an open call's entry is %v", p.Status)
-		return
-	}
-	must(m.t, p.Status == Fits, "a range that brings what it displaces is %v", p.Status)
-	m.store.Grant(h, a, p, 1)
-	after := describe(h)
-	must(m.t, after.fits(h.Table.ID, m.limits) && after.entries() == p.Entries && after.weight() == before.weight()+2, "%v has become %v", before, after)
-	for _, i := range slices.Concat(before.items, c.asked) {
-		must(m.t, after.has(func(o item) bool { return o.does(i) }), "%v is not held", i)
-	}
-	m.store.Restore(h, a.Call, a.Retry.Displaced)
-	m.store.Undo(h, a.Call, a.Call, nil)
 }
 
 func (c *modelCall) isFolded() bool {
@@ -451,7 +425,6 @@ func (m *model) check(*rapid.T) {
 		}
 		for _, h := range x.branch.Holdings() {
 			m.checkInspection(h, x.naive[h.Table.ID])
-			m.checkSharingEntries(h)
 		}
 	}
 	checkStore(m.t, m.store, branches, charged)
@@ -473,29 +446,4 @@ func (m *model) checkInspection(h *Holding, n naive) {
 	for _, k := range h.Sample(nil) {
 		must(m.t, n.has(func(i item) bool { return i.form == Keys && i.span.Lo == k }), "%v is sampled", k)
 	}
-}
-
-func (m *model) checkSharingEntries(h *Holding) {
-	claim := Claim{Mode: shared, Keys: m.keys()}
-	o := omission{
-		cover: pick(m, nil, cover{{pick(m, exclusive, keyspace.NoKeyUpdate), []keyspace.Range{boundsOf(m.keys())}}}),
-		cut:   pick(m, cut{}, absorbingCut(pick(m, shared, keyspace.KeyShare), boundsOf(m.keys()), pick[uint64](m, 0, 2, 5))),
-	}
-	keys, ranges := map[keyspace.Key]bool{}, 0
-	for _, k := range claim.Keys {
-		if !o.cover.absorbs(shared, only(k)) {
-			keys[k] = true
-		}
-	}
-	for l := range h.Locks {
-		switch {
-		case l.Mode.Writes() || o.cover.absorbs(l.Mode, l.Keys) || l.Call >= o.cut.first && o.cut.cover.absorbs(l.Mode, l.Keys):
-		case l.Form == Keys:
-			keys[l.Keys.Lo] = true
-		default:
-			ranges++
-		}
-	}
-	got := h.sharingEntries([]Claim{claim}, o)
-	must(m.t, got == len(keys)+2*ranges, "%d keys and %d ranges count as %d sharing entries", len(keys), ranges, got)
 }

@@ -59,8 +59,6 @@ type frame struct {
 	packed []byte
 }
 
-func (f *frame) isRange() bool { return f.keys == 0 }
-
 // askIn returns that of c in a table, or nil.
 func (c *Call) askIn(table keyspace.Table) *ask {
 	if i := sort.Search(len(c.asks), func(i int) bool { return c.asks[i].table >= table }); i < len(c.asks) && c.asks[i].table == table {

@@ -5,8 +5,8 @@ import "fmt"
 // The versions of the protocol that this build speaks. One number covers all that crosses between processes: the link,
 // the calls between nodes, a shard's snapshot, and the records in etcd. CONTRIBUTING.md says how to change any of those.
 const (
-	OldestVersion = 10
-	Version       = 10
+	OldestVersion = 11
+	Version       = 11
 )
 
 // Spoken is what this build says of itself to a peer.
