@@ -14,14 +14,14 @@ import (
 // A layout is what must be known of a table to write its statements. Each connection looks it up once.
 // No guard rests on it: rowlock_stamp refuses a statement that an outdated layout has led astray.
 type layout struct {
-	home               string // what goes before a function's name: its schema and a dot, or nothing if the search_path finds it
-	kind               kind
-	keyType, arrayType uint32
-	namesRows          bool         // an update of one row can be as in sql/single.sql
-	movesRows          bool         // an update may take a row to another partition, and RETURNING can show which
-	closing            string       // the statement that follows it
-	opening, unstamp   string       // statements that each write sends along, in case it needs them
-	forgotten          *atomic.Bool // set from outside, since the connection is back in its pool when an error is known
+	home             string // what goes before a function's name: its schema and a dot, or nothing if the search_path finds it
+	kind             kind
+	keyType          uint32
+	namesRows        bool         // an update of one row can be as in sql/single.sql
+	movesRows        bool         // an update may take a row to another partition, and RETURNING can show which
+	closing          string       // the statement that follows it
+	opening, unstamp string       // statements that each write sends along, in case it needs them
+	forgotten        *atomic.Bool // set from outside, since the connection is back in its pool when an error is known
 }
 
 // A kind is how a table's statements differ from those of a plain one. The values are lookup.sql's.
@@ -50,7 +50,7 @@ func (t Table[ID]) cachedLayout(ctx context.Context, conn *pgx.Conn) (layout, er
 func (t Table[ID]) lookUpLayout(ctx context.Context, conn *pgx.Conn) (layout, error) {
 	l := layout{forgotten: new(atomic.Bool)}
 	var lacksColumns bool
-	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.kind, &l.keyType, &l.arrayType, &l.namesRows, &l.movesRows, &lacksColumns)
+	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.kind, &l.keyType, &l.namesRows, &l.movesRows, &lacksColumns)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return layout{}, fmt.Errorf("pgfence: %s lacks the guard of this release: call Install", t.Name)

@@ -11,16 +11,23 @@ import (
 func (s Stamp[ID]) single() bool { return len(s.ids) == 1 }
 
 // encodeKeys gives the ids as text. Behind a pooler pgx is not told a parameter's type, and cannot guess that of a UUID.
+// Each id is encoded by itself, since pgx knows no array of an enum, and takes a []uint8 for a bytea.
 func (s Stamp[ID]) encodeKeys(types *pgtype.Map) (*string, error) {
-	oid, value := s.layout.arrayType, any(s.ids)
+	texts := make([]*string, len(s.ids))
+	for i, id := range s.ids {
+		text, err := types.Encode(s.layout.keyType, pgtype.TextFormatCode, id, []byte{})
+		if err != nil {
+			return nil, err
+		}
+		if text != nil { // or else the id is NULL
+			texts[i] = new(string(text))
+		}
+	}
 	if s.single() {
-		oid, value = s.layout.keyType, s.ids[0]
+		return texts[0], nil
 	}
-	text, err := types.Encode(oid, pgtype.TextFormatCode, value, []byte{})
-	if text == nil { // NULL
-		return nil, err
-	}
-	return new(string(text)), err
+	array, err := types.Encode(pgtype.TextArrayOID, pgtype.TextFormatCode, texts, nil)
+	return new(string(array)), err
 }
 
 func (s Stamp[ID]) fenceArg() any {

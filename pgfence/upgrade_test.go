@@ -209,3 +209,13 @@ func (b bank) installOf(release string) string {
 	b.must(err)
 	return string(sql)
 }
+
+func TestInstallNamesTheLeastVersionOfPostgreSQL(t *testing.T) {
+	play(t, map[string]func(bank){"to a server that says it is 13": func(b bank) {
+		b.exec("create schema old; create function old.current_setting(text) returns text language sql as $$ select '130023' $$")
+		err := accounts.Install(b.Context(), b.with("search_path", "old, pg_catalog, public"))
+		if err == nil || !strings.Contains(err.Error(), "needs PostgreSQL 14") {
+			b.Errorf("got %v", err)
+		}
+	}})
+}

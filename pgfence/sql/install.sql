@@ -10,6 +10,9 @@ declare
         from pg_proc where pronamespace = $2 and starts_with(proname, 'rowlock_') and to_regclass($2 || '.rowlock_pin') is not null$$;
     checksum text;
 begin
+    if current_setting('server_version_num')::int < 140000 then -- which brought CREATE OR REPLACE TRIGGER
+        raise feature_not_supported using message = format('pgfence needs PostgreSQL 14 or later, and this server is %s', current_setting('server_version'));
+    end if;
     -- Two transactions cannot replace a function at once, so they take turns. The number is "rowlock" in ASCII.
     perform pg_advisory_xact_lock(x'726f776c6f636b'::bigint);
     top := $name$@table@$name$;

@@ -20,7 +20,7 @@ with recursive tree(id) as (
 select (select case when pg_function_is_visible(oid) then '' else pronamespace::regnamespace || '.' end from pg_proc where oid = tgfoid),
     case when relkind = 'p' then 'partitioned' when relkind = 'v' then 'view'
         when relhassubclass or has_column_privilege(top.oid, 'tableoid', 'select') then 'plain' else 'some columns' end,
-    key.oid, key.typarray,
+    key.oid,
     knows_places and relkind <> 'v' and (select count(*) = 2 from pg_attribute
         where attrelid = top.oid and attname in ('tableoid', 'ctid') and has_column_privilege(attrelid, attnum, 'select')),
     relkind in ('p', 'v') and exists (select from pg_attribute where attrelid = top.oid and attname = 'tableoid'),
