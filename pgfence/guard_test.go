@@ -1,9 +1,7 @@
 package pgfence_test
 
 import (
-	"errors"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -156,7 +154,7 @@ func TestGuards(t *testing.T) {
 		},
 		"an update of one row can move it to another partition, and a writer without fences cannot": func(b bank) {
 			b.partition(2)
-			b.exec("create table spare (fence bigint not null, balance bigint not null, id bigint not null); alter table accounts attach partition spare default")
+			b.exec("create table spare (fence bigint not null default 0, balance bigint not null, id bigint not null); alter table accounts attach partition spare default")
 			b.must(accounts.Install(b.Context(), b.db))
 			b.must(b.update("id = 0", 11))
 			b.must(b.update("id = -1", 2))
@@ -183,65 +181,4 @@ func TestGuards(t *testing.T) {
 			b.wantBalances(10)
 		},
 	})
-}
-
-func TestInstallTakesNoColumnOfTheUsersForFences(t *testing.T) {
-	const anew = `drop schema public cascade; create schema public;
-		create table accounts (id bigint primary key, balance bigint not null); insert into accounts values (1, 10);`
-	scenes := map[string]func(bank){}
-	for _, sql := range []string{
-		"alter table accounts add fence bigint default 120",
-		"alter table accounts add fence text",
-		"create table plots (fence bigint) inherits (accounts); insert into plots values (2, 20, 120)",
-	} {
-		scenes["refused after "+sql] = func(b bank) {
-			b.exec(anew + sql)
-			if err := accounts.Install(b.Context(), b.db); err == nil || !strings.Contains(err.Error(), "would overwrite") {
-				b.Errorf("got %v, want the column refused", err)
-			}
-			b.exec("drop table if exists plots")
-			b.exec("update accounts set balance = 0")
-		}
-	}
-	for _, sql := range []string{
-		"alter table accounts add fence bigint not null default 0",
-		"alter table accounts add fence bigint",
-		"alter table accounts add fence bigint default 120; comment on column accounts.fence is 'pgfence'",
-	} {
-		scenes["accepted after "+sql] = func(b bank) {
-			b.exec(anew + sql)
-			b.must(accounts.Install(b.Context(), b.db))
-			b.must(errors.Join(b.update("balance = 7", 1), accounts.Install(b.Context(), b.db)))
-		}
-	}
-	for fence, refused := range map[int]bool{0: false, 120: true} {
-		for _, policy := range []string{"false", "current_setting('app.tenant') = 'a'"} {
-			scenes[fmt.Sprint(fence, " behind the policy ", policy)] = func(b bank) {
-				b.exec(anew + fmt.Sprintf(`alter table accounts add fence bigint default %d, enable row level security, force row level security;
-					create policy hides on accounts using (%s);
-					grant all on schema public to pg_database_owner; alter table accounts owner to pg_database_owner`, fence, policy))
-				err := accounts.Install(b.Context(), b.with("role", "pg_database_owner"))
-				if !refused {
-					b.must(errors.Join(err, b.update("balance = 7", 1)))
-				} else if err == nil || !strings.Contains(err.Error(), "would overwrite") {
-					b.Errorf("got %v, want the column refused", err)
-				}
-			}
-		}
-	}
-	scenes["refused in a table that is put below a guarded one"] = func(b bank) {
-		b.exec("create table plots (like accounts); insert into plots values (5000, 20, 120); alter table plots inherit accounts")
-		defer b.exec("drop table plots")
-		if err := accounts.Install(b.Context(), b.db); err == nil || !strings.Contains(err.Error(), "would overwrite") {
-			b.Errorf("got %v, want the column refused", err)
-		}
-		b.exec("comment on column plots.fence is 'pgfence'")
-		b.must(accounts.Install(b.Context(), b.db))
-	}
-	scenes["its own is accepted after the guard was dropped"] = func(b bank) {
-		b.must(b.update("balance = 7", 1))
-		b.exec("drop trigger rowlock_guard_rows on accounts; drop trigger rowlock_guard_statements on accounts")
-		b.must(accounts.Install(b.Context(), b.db))
-	}
-	play(t, scenes)
 }

@@ -319,7 +319,7 @@ var scenes = map[string]func(bank){
 		b.wantBalances(10)
 	},
 	"an installed table can be attached as a partition of another": func(b bank) {
-		b.exec("create table parent (like accounts) partition by range (id)")
+		b.exec("create table parent (like accounts including defaults) partition by range (id)")
 		defer b.exec("drop table parent")
 		b.must(pgfence.Table[int64]{Name: "parent"}.Install(b.Context(), b.db))
 		b.exec("alter table parent attach partition accounts default")
@@ -358,7 +358,7 @@ var scenes = map[string]func(bank){
 		}
 	},
 	"a partition with several guards counts each row once": func(b bank) {
-		b.exec("create table parent (like accounts) partition by range (id); create table top (like accounts) partition by range (id)")
+		b.exec("create table parent (like accounts including defaults) partition by range (id); create table top (like accounts including defaults) partition by range (id)")
 		defer b.exec("drop table top; drop function meddle")
 		b.must(errors.Join(pgfence.Table[int64]{Name: "parent"}.Install(b.Context(), b.db), pgfence.Table[int64]{Name: "top"}.Install(b.Context(), b.db)))
 		b.exec(`alter table parent attach partition accounts default; alter table top attach partition parent default;
@@ -383,10 +383,10 @@ var scenes = map[string]func(bank){
 		}
 	},
 	"a row that was inserted again is refused though its fence is null": func(b bank) {
-		b.exec("alter table accounts alter fence drop not null, alter fence drop default")
+		b.exec("alter table accounts alter fence drop not null")
 		paused := b.read(1)
 		b.must(b.delete(b.read(1)))
-		b.exec("insert into accounts values (1, 5)")
+		b.exec("insert into accounts values (1, 5, null)")
 		b.wantStale(b.write(7, paused))
 		b.wantStale(b.delete(paused))
 		b.must(b.write(8, b.read(1)))

@@ -167,7 +167,7 @@ func TestStamps(t *testing.T) {
 		},
 		"no stamp is left of a row that was written, or of a table that was dropped": func(b bank) {
 			b.must(errors.Join(b.write(7, b.read(1)), b.delete(b.read(2))))
-			b.exec("create table brief (like accounts); insert into brief values (1, 1, 0)")
+			b.exec("create table brief (like accounts including defaults); insert into brief values (1, 1, 0)")
 			b.must(pgfence.Table[int64]{Name: "brief"}.Install(b.Context(), b.db))
 			_, err := b.readAs("brief", 1)
 			b.must(err)

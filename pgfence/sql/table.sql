@@ -4,6 +4,7 @@ drop function if exists rowlock_open(regclass, text), rowlock_close(text), rowlo
     rowlock_stamp(regclass, text, text, oid[], bytea[], bigint[], bigint[]), rowlock_stamp(regclass, text, text, oid[], text[], bigint[], bigint[]),
     rowlock_stamp_one(regclass, text, text, oid, text, bigint, bigint), rowlock_close(bigint, text, text, text),
     rowlock_close_one(text, text, text, text, text, bigint), rowlock_open_increment(bigint, bigint), rowlock_reaches,
+    rowlock_check_column, rowlock_column_has_data, rowlock_was_installed,
     rowlock_stamp_increments(oid, oid[], text[], bigint[], bigint[]), rowlock_note_removals(oid, text[], bigint[]), rowlock_check_removals(oid, text[], bigint[]);
 
 -- rowlock_grant_columns lets each role that may update some columns of a table also use those that pgfence's statements add.
@@ -22,55 +23,6 @@ begin
     end loop;
 end $$;
 
--- The first release's example made this trigger. It would refuse an increment that comes out of order.
-create or replace function rowlock_is_first_guard(trigger_name name, id oid) returns boolean language sql stable as $$
-    select trigger_name = 'fence' and pg_get_triggerdef(id) like '% WHEN ((new.fence < old.fence)) EXECUTE FUNCTION %refuse_stale()'
-$$;
-
-create or replace function rowlock_was_installed(relation oid) returns boolean language sql stable as $$
-    select exists (select from pg_attribute where attrelid = relation and attname = 'fence' and col_description(attrelid, attnum) = 'pgfence')
-        or exists (select from pg_trigger where tgrelid = relation and (starts_with(tgname, 'rowlock_guard') or @home@.rowlock_is_first_guard(tgname, oid)))
-$$;
-
--- A policy can hide rows from a SELECT, or fail it. A new constraint sees them all, but keeps readers out until it is undone.
-create or replace function rowlock_column_has_data(relation regclass) returns boolean language plpgsql as $$
-declare
-    has_data boolean;
-begin
-    if not row_security_active(relation) then
-        execute format('select exists (select from only %s where fence <> 0)', relation) into has_data;
-        return has_data;
-    end if;
-    execute format('alter table %s add constraint rowlock_unused check (fence = 0) no inherit', relation);
-    raise sqlstate 'RLUND';
-exception
-    when check_violation then return true;
-    when sqlstate 'RLUND' then return false;
-end $$;
-
--- rowlock_check_column refuses a column named fence that may be the user's own, in a table that nothing shows to have been installed.
--- A table vouches for those below it. But its guard for rows was given to all of them, so one without a guard has come since, and may have brought its column.
-create or replace function rowlock_check_column(top regclass) returns void language plpgsql as $$
-declare
-    suspect record;
-begin
-    for suspect in
-        with recursive tree(id, vouched) as (
-            select top::oid, @home@.rowlock_was_installed(top)
-            union select inhrelid, @home@.rowlock_was_installed(inhrelid) or vouched and not (
-                exists (select from pg_trigger where tgrelid = inhparent and starts_with(tgname, 'rowlock_guard_rows'))
-                and exists (select from pg_attribute where attrelid = inhrelid and attname = 'fence' and attislocal))
-            from pg_inherits join tree on inhparent = tree.id
-        )
-        select id::regclass, atttypid, relkind from tree join pg_class on pg_class.oid = id join pg_attribute on attrelid = id and attname = 'fence' where not vouched
-    loop
-        if (case when suspect.atttypid <> 'bigint'::regtype then true when suspect.relkind <> 'p' then @home@.rowlock_column_has_data(suspect.id) end) then
-            raise duplicate_column using message = format('pgfence would overwrite the column fence of %s: rename it. '
-                'Or, if it holds the fences of rowlock, run: comment on column %1$s.fence is ''pgfence''', suspect.id);
-        end if;
-    end loop;
-end $$;
-
 -- rowlock_install guards a table and all that are below it. It changes only what is missing: even an ALTER TABLE that
 -- has nothing to do waits for every reader of the table, and all later readers wait for it.
 --
@@ -83,11 +35,7 @@ declare
     suffix text;
     trigger_name name;
 begin
-    perform @home@.rowlock_check_column(top);
-    if not exists (select from pg_attribute where attrelid = top and attname = 'fence') then
-        execute format('alter table %s add column if not exists fence bigint not null default 0', top);
-        execute format('comment on column %s.fence is ''pgfence''', top);
-    end if;
+    perform @home@.rowlock_mark_columns(top);
     for guarded, suffix in
         with recursive tree(id, depth) as (select top::oid, 0 union select inhrelid, depth + 1 from pg_inherits join tree on inhparent = tree.id)
         select id, case relkind when 'p' then '_' || id else '' end from tree join pg_class on pg_class.oid = tree.id order by depth
@@ -97,8 +45,8 @@ begin
         loop
             execute format('drop trigger %I on %s', trigger_name, guarded); -- of an earlier release
         end loop;
-        if not exists (select from pg_trigger where tgrelid = guarded and tgname = 'rowlock_guard_statements' and tgtype & 2 = 0) then -- not BEFORE, as it used to be
-            execute format('create or replace trigger rowlock_guard_statements after update or delete or truncate on %s execute function @home@.rowlock_counting_guard()', guarded);
+        if not exists (select from pg_trigger where tgrelid = guarded and tgname = 'rowlock_guard_statements' and tgnargs > 0) then -- see rowlock_awaits_mark
+            execute format('create or replace trigger rowlock_guard_statements after update or delete or truncate on %s execute function @home@.rowlock_counting_guard(marked)', guarded);
         end if;
         for trigger_name in
             with guards as (select * from pg_trigger where tgrelid = guarded and starts_with(tgname, 'rowlock_guard_rows'))
