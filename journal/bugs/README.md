@@ -101,6 +101,9 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [pgfence failed on PostgreSQL 13 with a bare syntax error](pgfence-named-no-least-version.md) |
+|  | [pgfence could not read several ids of an enum, or of uint8](pgfence-could-not-read-several-ids-of-some-types.md) |
+|  | [pgfence took a user's column by its name, in an empty table or a partition](pgfence-took-a-column-by-its-name.md) |
 |  | [Releases behind a silent standby took a bystander's room](releases-took-a-bystanders-room.md) |
 |  | [A keeper that returned over a minute after a recovery never joined](a-late-keeper-never-found-a-recovered-cluster.md) |
 |  | [`move-coordinator` could unseat another node than the one that was named](a-move-by-name-unseated-another-node.md) |
