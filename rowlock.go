@@ -150,7 +150,7 @@ var (
 	ErrLimit = holder.ErrLimit
 	// ErrConflict means that TryLock or TryLockRange would have had to wait. It comes as a *BlockedError.
 	ErrConflict = holder.ErrConflict
-	// ErrUnavailable means that a shard cannot be reached now. Release the transaction, and try again.
+	// ErrUnavailable means that a shard cannot be reached now, or that the cluster is closed. Release the transaction, and try again.
 	ErrUnavailable = holder.ErrUnavailable
 	// ErrInvalid means that a call can never succeed as it is, such as one on a released transaction.
 	ErrInvalid = holder.ErrInvalid

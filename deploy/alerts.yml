@@ -102,6 +102,14 @@ groups:
         annotations:
           summary: '{{ $value }} shards have no standby, so the loss of their owner would abort their settlements. Run "rowlock status".'
 
+      - alert: RowlockClusterClosed
+        # A recovery that runs by itself takes seconds.
+        expr: max(rowlock_cluster_closed) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The cluster is closed until its databases have recovered their prepared transactions. Run "rowlock close", their recovery, and "rowlock reopen NAME".
+
       - alert: RowlockNoQuorum
         expr: max(rowlock_quorum) == 0
         for: 15s

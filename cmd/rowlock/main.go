@@ -31,7 +31,7 @@ var groups = []struct{ title, commands string }{
 	{"Try it on this machine:", "demo up shell bench"},
 	{"Run a cluster:", "node init coordinators certs table lease drain"},
 	{"See what it is doing:", "status owner locks waits deadlocks top prepared"},
-	{"Repair it:", "kill move-coordinator recover backup restore pin"},
+	{"Repair it:", "kill close reopen move-coordinator recover backup restore pin"},
 }
 
 func groupCommands() {

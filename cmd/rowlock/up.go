@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/flagvalue"
 	"rowlock/internal/node"
+	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 )
 
@@ -20,7 +21,8 @@ func init() {
 		Use:   "up --nodes N --dir DIR",
 		Short: "Run a cluster of node processes on this machine",
 		Long: `Start node processes on free loopback ports, restart any that ends, and stop them all on SIGINT or SIGTERM.
-Once every shard serves, DIR/cluster.json lists them. A folder that was used before resumes its cluster.`,
+Once every shard serves, DIR/cluster.json lists them. A folder that was used before resumes its cluster.
+If that was killed while it had prepared transactions, it waits for their recovery, and says what to type.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := positive(cmd, "nodes", "zones", "shards", "budget", "exact-limit"); err != nil {
@@ -44,6 +46,7 @@ Once every shard serves, DIR/cluster.json lists them. A folder that was used bef
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes serve; they are listed in %s\nseed %s, HTTP %s://%s\n",
 				cfg.Nodes, filepath.Join(cfg.Dir, "cluster.json"), first.Addr, scheme, first.HTTP)
+			adviseRecovery(cmd, c)
 			<-ctx.Done()
 			return nil
 		},
@@ -62,4 +65,16 @@ Once every shard serves, DIR/cluster.json lists them. A folder that was used bef
 	clusterFlags(cmd, &cfg.Shards, &cfg.Budget, &cfg.ExactLimit)
 	cmd.MarkFlagRequired("dir")
 	root.AddCommand(cmd)
+}
+
+// adviseRecovery says what to type if the cluster was killed while it had prepared locks, or is closed.
+func adviseRecovery(cmd *cobra.Command, c *local.Cluster) {
+	flags := "--addr " + c.Seeds()[0]
+	if certs := c.Certs("admin"); certs != "" {
+		flags += " --certs " + certs
+	}
+	admin, _ := api.NewClient(c.Certs("admin")) // the cluster has just been started with it
+	if s, err := admin.Status(cmd.Context(), c.Seeds()[0]); err == nil && s.AwaitsRecovery {
+		fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n\n    rowlock reopen %s $(rowlock close %[2]s)\n\n", api.RecoveryOnOneMachine, flags)
+	}
 }

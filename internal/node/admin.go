@@ -63,8 +63,10 @@ func (n *node) getBackup(r *http.Request) (record.Backup, error) {
 	if err != nil {
 		return record.Backup{}, err
 	}
-	tables, err := m.Tables.Unpacked()
-	return record.Backup{Shards: len(m.Shards), Epoch: max(m.HighestEpoch(), in.Cluster().Floor), Tables: tables}, err
+	b := m.Checkpoint(in.Cluster()).Backup()
+	b.Epoch = max(b.Epoch, in.Cluster().Floor)
+	b.Tables, err = b.Tables.Unpacked()
+	return b, err
 }
 
 const (

@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
+	"rowlock/internal/node/closing"
 	"rowlock/internal/node/console"
 	"rowlock/internal/node/inspect"
 	"rowlock/internal/node/metrics"
@@ -29,7 +30,7 @@ func (n *node) newInspector() *inspect.Inspector {
 }
 
 // routes is the whole admin interface. Package api has its messages and a client, and package access says who may use what.
-func (n *node) routes(inspector *inspect.Inspector) *http.ServeMux {
+func (n *node) routes(inspector *inspect.Inspector, closer *closing.Closer) *http.ServeMux {
 	commands := n.commands()
 	mux := http.NewServeMux()
 
@@ -63,6 +64,8 @@ func (n *node) routes(inspector *inspect.Inspector) *http.ServeMux {
 	mux.Handle("POST /v1/tables", accept(n.setTable))
 	mux.Handle("POST /v1/drain", accept(n.drain))
 	mux.Handle("POST /v1/kill", accept(inspector.Kill))
+	mux.Handle("POST /v1/close", accept(closer.Close))
+	mux.Handle("POST /v1/reopen", accept(closer.Reopen))
 	mux.Handle("POST /v1/init", accept(commands.Init))
 	mux.Handle("POST /v1/moment", accept(commands.Moment))
 	mux.Handle("POST /v1/recover", accept(commands.Recover))

@@ -55,7 +55,7 @@ func (n *node) stats() api.Stats {
 		}
 		for _, shard := range from.Shards {
 			s.Shards = append(s.Shards, api.ShardStats{Shard: shard.Shard, Epoch: shard.Epoch, Calls: shard.Calls,
-				Txns: shard.Txns, Waiters: shard.Waiters, Memory: shard.Memory})
+				Txns: shard.Txns, Waiters: shard.Waiters, Memory: shard.Memory, Closure: shard.Closure})
 		}
 	}
 	var usage syscall.Rusage
@@ -128,7 +128,7 @@ func (n *node) metrics() metrics.Node {
 		for _, shard := range m.Owned(in.ID) {
 			out.Standbys[shard] = m.Shards[shard].Standby.Name
 		}
-		out.LeaseLeft, out.Quorum = n.lease.Left(), in.HasQuorum()
+		out.LeaseLeft, out.Quorum, out.Closed = n.lease.Left(), in.HasQuorum(), m.Closure.Closed
 	}
 	return out
 }

@@ -322,6 +322,9 @@ func unlessHopeless(ctx context.Context, wait func(context.Context) error, probl
 	return err
 }
 
+// errAwaitsRecovery does not keep a cluster from having formed, since the recovery needs its addresses.
+var errAwaitsRecovery = errors.New("only a database's recovery can make it ready")
+
 var errHopeless = errors.New("the cluster cannot start from its folder, so if it has never served, empty that")
 
 func (c *Cluster) firstProblem(ctx context.Context) string {
@@ -372,6 +375,8 @@ func (c *Cluster) problem(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
+	case !s.Ready && s.AwaitsRecovery && len(s.Nodes) >= len(running):
+		return fmt.Errorf("%w: %s", errAwaitsRecovery, s.Problem)
 	case !s.Ready:
 		return errors.New(s.Problem)
 	case len(s.Nodes) < len(running):

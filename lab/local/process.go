@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"rowlock/internal/cluster/record"
@@ -233,4 +234,21 @@ func (c *Cluster) Kill(i int) error {
 	}
 	<-ended
 	return nil
+}
+
+// KillAll is a power cut: every node that runs stands still before the first is killed, so none can act on another's end.
+func (c *Cluster) KillAll() (err error) {
+	var ends []<-chan struct{}
+	for _, signal := range []os.Signal{syscall.SIGSTOP, os.Kill} {
+		ends = nil
+		for i := range c.Nodes() {
+			if ended := c.Ended(i); c.Running(i) {
+				ends, err = append(ends, ended), errors.Join(err, c.Signal(i, signal))
+			}
+		}
+	}
+	for _, ended := range ends {
+		<-ended
+	}
+	return err
 }

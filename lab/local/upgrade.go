@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"regexp"
@@ -16,10 +17,13 @@ import (
 
 var upgradeAdvice = regexp.MustCompile(membership.AwaitsUpgrade + `.*"rowlock recover ([^"-]+)"`)
 
-// waitUpgraded is WaitReady, and gives the word for which an earlier release's folders may wait. It can, since it sees the folder of every node.
+// waitUpgraded is WaitReady, but does not wait for a database's recovery. It also gives the word for which an earlier release's folders may wait. It can, since it sees the folder of every node.
 func (c *Cluster) waitUpgraded(ctx context.Context) error {
 	return c.until(ctx, func(ctx context.Context) error {
 		problem := c.problem(ctx)
+		if errors.Is(problem, errAwaitsRecovery) {
+			return nil
+		}
 		advice := upgradeAdvice.FindStringSubmatch(fmt.Sprint(problem))
 		if advice == nil {
 			return problem

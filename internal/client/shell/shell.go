@@ -36,7 +36,8 @@ const Help = `  lock  TABLE KEY...     lock keys exclusive: 42, a word, or 1..50
   validate               ask the owners whether every lock has been held without a break
   release                end the transaction; the next lock begins another
   begin [LABEL]          begin one with a label; "begin --yield [LABEL]" begins one that may yield,
-                         and "begin --durable [LABEL]" one that outlives the loss of an owner from its first lock
+                         and "begin --durable [LABEL]" one that outlives the loss of an owner from its first lock;
+                         "begin --recovery [LABEL]" begins one that may lock while the cluster is closed
   prepare NAME           name the transaction, so that its locks outlive this shell
   attach NAME            take over the transaction that was prepared under that name
   retry                  release, and begin another attempt; after a yield, its first lock waits for the obstacle to go
@@ -168,7 +169,7 @@ func (s *shell) begin(args []string) error {
 	if s.txn != nil {
 		return errors.New("a transaction is open: release it first")
 	}
-	flags := map[string]rowlock.TxnOption{"--yield": rowlock.WithYield(true), "--durable": rowlock.WithDurable()}
+	flags := map[string]rowlock.TxnOption{"--yield": rowlock.WithYield(true), "--durable": rowlock.WithDurable(), "--recovery": rowlock.WithRecovery()}
 	for s.options = nil; len(args) > 0 && flags[args[0]] != nil; args = args[1:] {
 		s.options = append(s.options, flags[args[0]])
 	}

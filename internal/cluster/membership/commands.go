@@ -75,6 +75,7 @@ type Recovery struct {
 	Stopped      []string // names or addresses
 	SkipEpochs   uint64
 	AboveFence   int64
+	Closed       bool // the cluster starts closed, whatever its record says
 }
 
 // PlanRecovery is rule 8. latest is the latest record that the survey found, and the states are its answers, the named coordinators' among them.
@@ -101,6 +102,9 @@ func PlanRecovery(r Recovery, latest record.Checkpoint, states []State, maker st
 		}
 	}
 	next, err := r.skipEpochs(p, states)
+	if r.Closed {
+		next.Closure = next.Closure.Next()
+	}
 	if forced {
 		p.found(next.Successor(r.Coordinators), parties)
 		return p, err

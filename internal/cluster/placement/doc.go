@@ -12,6 +12,8 @@
 //	/rowlock/map/keepers      record.Keepers
 //	/rowlock/map/grantors     record.Coordinators, with an external etcd: the nodes that grant leases
 //	/rowlock/map/marks        record.Marks of the raft group before. Each counts until its shard has a record
+//	/rowlock/map/closure      record.Closure, once the cluster has been closed
+//	/rowlock/map/ever-marked  true, once a shard has had a mark
 //	/rowlock/map/placed       with an external etcd: the tally of the map's records
 //	/rowlock/map/version      written with every change to the map
 //	/rowlock/heartbeats/ADDR  written just before a failover

@@ -24,6 +24,10 @@ var (
 	ErrClosed = errors.New("the client is closed")
 	// ErrFull is a refusal by the client itself, which a retry would only make worse.
 	ErrFull = fmt.Errorf("%w: the client is overloaded", ErrUnavailable)
+	// ErrClusterClosed is an owner's refusal of any transaction but a recovery.
+	ErrClusterClosed = fmt.Errorf(`%w: the cluster is closed until its databases have recovered their prepared transactions; see "rowlock status"`, ErrUnavailable)
+	// ErrNameInUse refuses a Prepare. The name follows.
+	ErrNameInUse = fmt.Errorf("%w: another transaction is prepared as", ErrInvalid)
 	// ErrWithdrawn ends a call that Withdraw has taken back. Its caller knows why.
 	ErrWithdrawn = errors.New("rowlock: call withdrawn")
 
@@ -39,6 +43,8 @@ func refusal(table keyspace.Table, r *wire.Reply) error {
 			return blockerOf(r.Blocker).Explain(ErrConflict)
 		}
 		return fmt.Errorf("%w: another transaction holds or awaits one of the keys in table %s", ErrConflict, table)
+	case wire.Status_CLOSED:
+		return ErrClusterClosed
 	case wire.Status_OVER_LIMIT, wire.Status_OVER_MEMORY:
 		if r.Text != "" {
 			return fmt.Errorf("%w: %s", ErrLimit, r.Text)

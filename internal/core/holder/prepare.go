@@ -403,7 +403,7 @@ func (h *Holder) prepareRefused(br *branch, status wire.Status) {
 	case status == wire.Status_SUPERSEDED:
 		h.abort(t, errTaken)
 	case status == wire.Status_CONFLICT:
-		h.refuseCalls(br, fmt.Errorf("%w: another transaction is prepared as %q", ErrInvalid, p.name))
+		h.refuseCalls(br, fmt.Errorf("%w %q", ErrNameInUse, p.name))
 	case status == wire.Status_OVER_MEMORY:
 		h.refuseCalls(br, fmt.Errorf("%w: the owner of shard %d has no room for a prepared transaction", ErrLimit, br.route.shard))
 	case status == wire.Status_DENIED && p.stage == attaching:

@@ -57,6 +57,7 @@ type ShardStats struct {
 	Epoch, Calls  uint64
 	Txns, Waiters int
 	Memory        int64
+	Closure       string // under which it is closed, if it is
 }
 
 // Stats takes time in proportion to the shards, not the locks.
@@ -81,7 +82,7 @@ func (s *shard) addTo(stats *Stats) {
 	stats.Waiters += waiters
 	stats.Outside += outside
 	if s.state == serving && s.o.leased(s.now) {
-		stats.Shards = append(stats.Shards, ShardStats{s.number, s.epoch, s.counts.Calls - s.callsEarly, s.txns(), waiters, s.locks.Store().Bytes()})
+		stats.Shards = append(stats.Shards, ShardStats{s.number, s.epoch, s.counts.Calls - s.callsEarly, s.txns(), waiters, s.locks.Store().Bytes(), s.closure})
 	}
 }
 

@@ -15,6 +15,10 @@ type Status struct {
 	Ready   bool   `json:"ready"`
 	Quorum  bool   `json:"quorum"`
 	Problem string `json:"problem,omitempty"` // why it is not ready
+	// Closed means that only a database's recovery is granted locks. A closed cluster is not Ready.
+	Closed bool `json:"closed,omitempty"`
+	// AwaitsRecovery means that the cluster is Closed or has lost shards, and that all its other shards serve.
+	AwaitsRecovery bool `json:"awaits_recovery,omitempty"`
 	// Risk says which one more loss would stop the cluster, if any would. It does not change Ready.
 	Risk string `json:"risk,omitempty"`
 	// Jams lists the longest first. They do not change Ready, which is what a script waits for between two restarts.
@@ -169,6 +173,7 @@ type Recover struct {
 	Stopped      []string `json:"stopped"`      // the silent nodes, by name or address, that the operator knows to have stopped
 	SkipEpochs   uint64   `json:"skip_epochs"`
 	AboveFence   int64    `json:"above_fence"`
+	Closed       bool     `json:"closed,omitempty"` // the cluster starts closed
 	// As is when the operator knew that. Zero means now. The request is refused once etcd has started again,
 	// or WithinMs later, which is 20 s at the most and by default.
 	As       Moment `json:"as,omitzero"`

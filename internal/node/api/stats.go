@@ -39,7 +39,8 @@ type Stats struct {
 	// RequestTimes counts requests by the most microseconds from their being read to their replies being written. No wait for a lock is in that.
 	RequestTimes map[int64]int64 `json:"request_times_us"`
 
-	Shards []ShardStats `json:"shards"` // those that it serves
+	Shards []ShardStats `json:"shards"`           // those that it serves
+	Sealed []int        `json:"sealed,omitempty"` // the shards of which it keeps only the prepared locks, for a claim
 
 	CPUSeconds float64 `json:"cpu_seconds"` // user and system
 	RSS        int64   `json:"rss"`
@@ -71,6 +72,7 @@ type ShardStats struct {
 	Txns    int    `json:"txns"`
 	Waiters int    `json:"waiters"`
 	Memory  int64  `json:"memory"`
+	Closure string `json:"closure,omitempty"` // under which it is closed
 }
 
 // Stats asks the node at addr about itself.

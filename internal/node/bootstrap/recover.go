@@ -51,7 +51,7 @@ func (c Commands) Recover(ctx context.Context, r api.Recover) (api.Founded, erro
 		if err := checkMoment(r, s.moment()); err != nil {
 			return nil, api.Invalid(err)
 		}
-		command := membership.Recovery{Coordinators: s.named, Stopped: r.Stopped, SkipEpochs: r.SkipEpochs, AboveFence: r.AboveFence}
+		command := membership.Recovery{Coordinators: s.named, Stopped: r.Stopped, SkipEpochs: r.SkipEpochs, AboveFence: r.AboveFence, Closed: r.Closed}
 		p, err := membership.PlanRecovery(command, s.latest, discovery.States(s.hellos), rand.Text()[:12])
 		if err == nil {
 			err = checkPins(p, s.hellos)
@@ -86,6 +86,7 @@ func (c Commands) survey(ctx context.Context, r api.Recover) (s survey, _ error)
 				h.Node.Name, discovery.ErrOtherCluster, id, latest.Cluster.ID))
 		}
 		latest.Epoch = max(latest.Epoch, h.Latest().Epoch, c.Floor()) // a former cluster may have gone on
+		latest.EverMarked = latest.EverMarked || h.Latest().EverMarked
 	}
 	s.latest = latest.Checkpoint
 	if unheard := slices.IndexFunc(s.named, func(n record.Node) bool { return !record.Among(nodesOf(s.hellos), n.Addr) }); unheard >= 0 {

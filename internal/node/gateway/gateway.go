@@ -46,6 +46,7 @@ type Config struct {
 	Options []rowlock.Option // for Dial
 	Ready   func() error     // what health checks report
 	CutOff  func() bool      // whether the node is without a lease; nil if it never is
+	Closer  Closer
 
 	// These are for passing a stream on to the node that has it.
 	Locate func(node string) (addr string, _ error) // nil if there are no others
@@ -58,6 +59,7 @@ type Gateway struct {
 	cluster  func() string
 	ready    func() error
 	cutOff   func() bool
+	closer   Closer
 	locate   func(string) (string, error)
 	tls      func() *tls.Config
 	sessions *registry
@@ -75,6 +77,7 @@ func New(config Config) *Gateway {
 	}
 	return &Gateway{
 		node: config.Node, cluster: config.Cluster, ready: config.Ready, cutOff: config.CutOff, locate: config.Locate, tls: config.TLS,
+		closer:   config.Closer,
 		sessions: sessions, clients: clients{config: config, closing: sessions.forgetThoseOf},
 	}
 }

@@ -74,8 +74,8 @@ func (g *Gateway) attach(ctx context.Context, r *pb.AttachRequest, at place) (*s
 	}
 	begin := &pb.BeginRequest{LeaseMs: r.LeaseMs, LockTimeoutMs: r.LockTimeoutMs}
 	return g.begin(ctx, begin, at, func(ctx context.Context, s *session, _ *pb.BeginRequest) (*rowlock.Txn, error) {
-		if r.Cluster != "" && !wire.IsCluster(g.cluster(), r.Cluster) {
-			return nil, fmt.Errorf("%w: the node belongs to the cluster %s, and the request is for %q", rowlock.ErrInvalid, g.cluster(), r.Cluster)
+		if err := g.checkCluster(r.Cluster); err != nil {
+			return nil, err
 		}
 		s.shards = s.client.Shards()
 		s.holds.Store(true)
@@ -89,6 +89,7 @@ func (g *Gateway) attach(ctx context.Context, r *pb.AttachRequest, at place) (*s
 			_, state := driver.Unwrap(txn)
 			defer driver.Rewrap(txn, nil)
 			state.Preparer, state.IfRevision, state.KeepsRevision = s.preparer(), r.Revision, r.KeepRevision
+			state.Recovery = r.Recovery
 		})
 	})
 }

@@ -44,7 +44,7 @@ func (in *Inspector) status(ctx context.Context, addStats func(context.Context, 
 	}
 	s := api.Status{Cluster: disk.Cluster.ID, From: in.config.Self.Name, Quorum: err == nil, Shards: len(m.Shards),
 		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Seating: m.Seating, Keepers: m.Keepers, Nodes: in.listNodes(m, memberList), Jams: []api.Jam{}}
-	s.LowestFence = lowestFence(m)
+	s.LowestFence, s.Closed = lowestFence(m), m.Closure.Closed
 	addStats(ctx, &s)
 	problems := judge(&s, m, memberList)
 	if err != nil {
@@ -52,7 +52,8 @@ func (in *Inspector) status(ctx context.Context, addStats func(context.Context, 
 	} else if err := <-refusal; err != nil {
 		problems = append([]string{err.Error()}, problems...)
 	}
-	s.Risk = risk(s)
+	lost := len(m.Lost())
+	s.Risk, s.AwaitsRecovery = risk(s), s.Quorum && (s.Closed || lost > 0) && s.Serving+lost == s.Shards
 	s.Ready, s.Problem = len(problems) == 0, strings.Join(problems, "; ")
 	return s
 }
@@ -183,6 +184,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 			problems = append(problems, fmt.Sprintf(format, args...))
 		}
 	}
+	note(s.Closed, "the cluster is closed until its databases have recovered their prepared transactions: %s", api.HowToRecover)
 	note(s.Serving < s.Shards, "%d of %d shards serve", s.Serving, s.Shards)
 	note(lostForGood >= 0, "shard %d: %v", lostForGood, record.ErrOutOfEpochs)
 	note(s.Moving > 0, "%d shards are moving", s.Moving)

@@ -60,6 +60,7 @@ var (
 	relayedLinks                      = describe("relayed_links", "Clients that reach the node through relays, because it had too many packets.")
 	trunks                            = describe("trunks", "Owners for which the node is a relay.")
 	certificateExpiryTimestampSeconds = describe("certificate_expiry_timestamp_seconds", "When the node's certificate expires; 0 without TLS.")
+	clusterClosed                     = describe("cluster_closed", "1 while the cluster grants locks only to the recovery of its databases.")
 	zoneInfo                          = describe("zone_info", "The node's zone.", "zone")
 	shardStandbyInfo                  = describe("shard_standby_info", "The node that would take the shard over from this one.", "shard", "standby")
 	shardsWithoutStandby              = describe("shards_without_standby", "The shards of this node that have no standby.")

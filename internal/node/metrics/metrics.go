@@ -51,6 +51,7 @@ type Node struct {
 	Offenders                   []callers.Offender
 
 	Quorum, Ready, Draining bool
+	Closed                  bool // the cluster is
 	Coordinator, Leader     bool
 	Coordinators            int // that the cluster should have; 0 with an external etcd
 }
@@ -112,6 +113,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.flag(ready, n.Ready)
 	out.flag(quorum, n.Quorum)
 	out.flag(draining, n.Draining)
+	out.flag(clusterClosed, n.Closed)
 	out.flag(coordinator, n.Coordinator)
 	out.flag(coordinatorLeader, n.Leader)
 	out.gauge(coordinators, float64(n.Coordinators))

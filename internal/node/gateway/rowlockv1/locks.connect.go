@@ -67,6 +67,10 @@ const (
 	LocksPrepareProcedure = "/rowlock.v1.Locks/Prepare"
 	// LocksAttachProcedure is the fully-qualified name of the Locks's Attach RPC.
 	LocksAttachProcedure = "/rowlock.v1.Locks/Attach"
+	// LocksCloseClusterProcedure is the fully-qualified name of the Locks's CloseCluster RPC.
+	LocksCloseClusterProcedure = "/rowlock.v1.Locks/CloseCluster"
+	// LocksReopenClusterProcedure is the fully-qualified name of the Locks's ReopenCluster RPC.
+	LocksReopenClusterProcedure = "/rowlock.v1.Locks/ReopenCluster"
 )
 
 // LocksClient is a client for the rowlock.v1.Locks service.
@@ -115,6 +119,12 @@ type LocksClient interface {
 	// Attach takes a prepared transaction over, at any node, and ends the handle that it had. It fails with NOT_FOUND if nothing has
 	// that name, and with ABORTED if some locks have been lost, when it frees the rest. It can take 0.8 s.
 	Attach(context.Context, *AttachRequest) (*AttachResponse, error)
+	// CloseCluster gives up the prepared locks that no node has any more, and closes the cluster to all calls for locks but those of
+	// transactions with BeginRequest.recovery. It needs an admin. After 10 s it says UNAVAILABLE, and what it waits for: repeat it.
+	CloseCluster(context.Context, *CloseClusterRequest) (*CloseClusterResponse, error)
+	// ReopenCluster states that every database has locked and prepared its undecided transactions again since CloseCluster returned
+	// that closure. It needs an admin. It fails with ABORTED if locks may have been lost again since: begin again with CloseCluster.
+	ReopenCluster(context.Context, *ReopenClusterRequest) (*ReopenClusterResponse, error)
 }
 
 // NewLocksClient constructs a client for the rowlock.v1.Locks service. By default, it uses the
@@ -224,6 +234,18 @@ func NewLocksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(locksMethods.ByName("Attach")),
 			connect.WithClientOptions(opts...),
 		),
+		closeCluster: connect.NewClient[CloseClusterRequest, CloseClusterResponse](
+			httpClient,
+			baseURL+LocksCloseClusterProcedure,
+			connect.WithSchema(locksMethods.ByName("CloseCluster")),
+			connect.WithClientOptions(opts...),
+		),
+		reopenCluster: connect.NewClient[ReopenClusterRequest, ReopenClusterResponse](
+			httpClient,
+			baseURL+LocksReopenClusterProcedure,
+			connect.WithSchema(locksMethods.ByName("ReopenCluster")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -245,6 +267,8 @@ type locksClient struct {
 	release       *connect.Client[ReleaseRequest, ReleaseResponse]
 	prepare       *connect.Client[PrepareRequest, PrepareResponse]
 	attach        *connect.Client[AttachRequest, AttachResponse]
+	closeCluster  *connect.Client[CloseClusterRequest, CloseClusterResponse]
+	reopenCluster *connect.Client[ReopenClusterRequest, ReopenClusterResponse]
 }
 
 // Stream calls rowlock.v1.Locks.Stream.
@@ -387,6 +411,24 @@ func (c *locksClient) Attach(ctx context.Context, req *AttachRequest) (*AttachRe
 	return nil, err
 }
 
+// CloseCluster calls rowlock.v1.Locks.CloseCluster.
+func (c *locksClient) CloseCluster(ctx context.Context, req *CloseClusterRequest) (*CloseClusterResponse, error) {
+	response, err := c.closeCluster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReopenCluster calls rowlock.v1.Locks.ReopenCluster.
+func (c *locksClient) ReopenCluster(ctx context.Context, req *ReopenClusterRequest) (*ReopenClusterResponse, error) {
+	response, err := c.reopenCluster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LocksHandler is an implementation of the rowlock.v1.Locks service.
 type LocksHandler interface {
 	// Stream carries all the transactions of a program. The node starts its commands in order, and answers each once, when it is done.
@@ -433,6 +475,12 @@ type LocksHandler interface {
 	// Attach takes a prepared transaction over, at any node, and ends the handle that it had. It fails with NOT_FOUND if nothing has
 	// that name, and with ABORTED if some locks have been lost, when it frees the rest. It can take 0.8 s.
 	Attach(context.Context, *AttachRequest) (*AttachResponse, error)
+	// CloseCluster gives up the prepared locks that no node has any more, and closes the cluster to all calls for locks but those of
+	// transactions with BeginRequest.recovery. It needs an admin. After 10 s it says UNAVAILABLE, and what it waits for: repeat it.
+	CloseCluster(context.Context, *CloseClusterRequest) (*CloseClusterResponse, error)
+	// ReopenCluster states that every database has locked and prepared its undecided transactions again since CloseCluster returned
+	// that closure. It needs an admin. It fails with ABORTED if locks may have been lost again since: begin again with CloseCluster.
+	ReopenCluster(context.Context, *ReopenClusterRequest) (*ReopenClusterResponse, error)
 }
 
 // NewLocksHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -538,6 +586,18 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(locksMethods.ByName("Attach")),
 		connect.WithHandlerOptions(opts...),
 	)
+	locksCloseClusterHandler := connect.NewUnaryHandlerSimple(
+		LocksCloseClusterProcedure,
+		svc.CloseCluster,
+		connect.WithSchema(locksMethods.ByName("CloseCluster")),
+		connect.WithHandlerOptions(opts...),
+	)
+	locksReopenClusterHandler := connect.NewUnaryHandlerSimple(
+		LocksReopenClusterProcedure,
+		svc.ReopenCluster,
+		connect.WithSchema(locksMethods.ByName("ReopenCluster")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/rowlock.v1.Locks/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LocksStreamProcedure:
@@ -572,6 +632,10 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 			locksPrepareHandler.ServeHTTP(w, r)
 		case LocksAttachProcedure:
 			locksAttachHandler.ServeHTTP(w, r)
+		case LocksCloseClusterProcedure:
+			locksCloseClusterHandler.ServeHTTP(w, r)
+		case LocksReopenClusterProcedure:
+			locksReopenClusterHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -643,4 +707,12 @@ func (UnimplementedLocksHandler) Prepare(context.Context, *PrepareRequest) (*Pre
 
 func (UnimplementedLocksHandler) Attach(context.Context, *AttachRequest) (*AttachResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.Attach is not implemented"))
+}
+
+func (UnimplementedLocksHandler) CloseCluster(context.Context, *CloseClusterRequest) (*CloseClusterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.CloseCluster is not implemented"))
+}
+
+func (UnimplementedLocksHandler) ReopenCluster(context.Context, *ReopenClusterRequest) (*ReopenClusterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.ReopenCluster is not implemented"))
 }

@@ -38,6 +38,16 @@ tests:
         eval_time: 5m
         exp_samples: [{labels: 'ALERTS{alertname="RowlockNoQuorum",alertstate="firing",severity="page"}', value: 1}]
 
+  - name: a quick recovery is normal, and a cluster that stays closed is not
+    interval: 10s
+    input_series:
+      - {series: 'rowlock_cluster_closed{instance="a"}', values: 0 1 0x10 1x20}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertstate="firing"}[2m])', eval_time: 2m, exp_samples: []}
+      - expr: ALERTS
+        eval_time: 4m
+        exp_samples: [{labels: 'ALERTS{alertname="RowlockClusterClosed",alertstate="firing",severity="page"}', value: 1}]
+
   - name: a shard uses up half of its epochs
     interval: 1m
     input_series:
