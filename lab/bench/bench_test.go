@@ -77,6 +77,25 @@ func TestWorkloadsOnACluster(t *testing.T) {
 	}
 }
 
+func TestScatteredNightBlocksOnlyItsOwnRows(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{Nodes: 2, Budget: 100_000})
+	for _, c := range []struct {
+		args string
+		rows bench.Number
+	}{{"--scatter int", 40_000}, {"--scatter 16 --call-size 10", 2000}, {"--scatter 36 --call-size 1", 200}} {
+		out, result, err := run(t, bench.Rowlock(""), fmt.Sprintf("scattered %s --rows %v --rate 500 --inside 0.05 --no-day --duration 1s --warmup 0 --seed 1 --addr %s",
+			c.args, c.rows, cluster.Seeds()[0]))
+		if err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		for name, want := range map[string]bench.Number{"entries_retained": c.rows, "blocked_by_gap_percent": 0, "failed": 0} {
+			if got, ok := result.Figure(name); !ok || got != want {
+				t.Errorf("%s: %s is %v, want %v\n%s", c.args, name, got, want, out)
+			}
+		}
+	}
+}
+
 // These say nothing of how well the cluster copes, which is for the benchmark to show.
 func TestRoughWorkloadsOnClustersOfTheirOwn(t *testing.T) {
 	suite.Long(t)

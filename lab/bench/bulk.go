@@ -23,7 +23,7 @@ type Bulk struct {
 // from outside: some rows and gaps are held, the keys next to the span are free, and after release all are.
 func (r runner) bulk(ctx context.Context) (*Result, error) {
 	s, result, b := r.Settlements()[0], r.newResult(clock.Now()), &Bulk{}
-	result.Bulk = b
+	result.Bulk, r.clients = b, r.scattered(r.clients)
 	first, last := s.Row(0), s.Row(s.Rows-1)
 	r.probe(ctx, result, false, first) // also connects, which is no part of the cost
 	r.sample(ctx, result, true)
@@ -43,11 +43,13 @@ func (r runner) bulk(ctx context.Context) (*Result, error) {
 	r.sample(ctx, result, true)
 
 	held := []int64{first, s.Row(s.Rows / 2), last}
-	if gap := s.Row(s.Rows/3) + 1; slices.ContainsFunc(ranges, func(r keyspace.Range) bool { return r.Contains(keyspace.Int(gap)) }) {
+	if gap := s.Row(s.Rows/3) + 1; r.Scatter == "" && slices.ContainsFunc(ranges, func(r keyspace.Range) bool { return r.Contains(keyspace.Int(gap)) }) {
 		held = append(held, gap)
 	}
 	r.probe(ctx, result, true, held...)
-	r.probe(ctx, result, false, first-1, last+1)
+	if r.Scatter == "" || len(ranges) == 0 { // a range around scattered rows takes in the other keys too
+		r.probe(ctx, result, false, first-1, last+1)
+	}
 	begun := time.Now()
 	if err := txn.Release(ctx); err != nil {
 		return nil, err

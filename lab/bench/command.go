@@ -162,6 +162,7 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.Int64SliceVar(&c.Rows, "rows", c.Rows, "rows of each settlement, in the busiest tables")
 	f.IntVar(&c.CallSize, "call-size", c.CallSize, "keys in each call of a settlement")
 	f.BoolVar(&c.Shuffled, "shuffled", false, "give those keys in no order, for the client to sort")
+	f.StringVar(&c.Scatter, "scatter", c.Scatter, fmt.Sprint("give every row a random key of this `kind`: one of ", workload.KeyKinds))
 	f.StringVar(&c.Shape, "shape", c.Shape, fmt.Sprint("how a settlement's rows lie: one of ", workload.Shapes))
 	f.BoolVar(&c.NoKeyUpdate, "no-key-update", false, "settle in mode NoKeyUpdate, and not Exclusive")
 	f.Float64Var(&c.KeyChecks, "key-checks", 0, "share of short transactions whose first call is for a settled row in mode KeyShare (open loop only)")

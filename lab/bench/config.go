@@ -59,6 +59,7 @@ type Config struct {
 	Rows     []int64 `json:"rows"`
 	CallSize int     `json:"call_size"`
 	Shuffled bool    `json:"shuffled,omitempty"`
+	Scatter  string  `json:"scatter,omitempty"`
 	Shape    string  `json:"shape"`
 	Inside   float64 `json:"inside"`
 	NoDay    bool    `json:"no_day"`
@@ -111,6 +112,10 @@ var day = workload.Day(40_000, 8)
 var presets = append([]preset{
 	{"night", "Short transactions beside settlements of 8M and 3M rows, then the same without them",
 		"bystander_p99_us", day, func(c *Config) { c.Rows = []int64{8_000_000, 3_000_000} }},
+	{"scattered", "A night whose settlements keep their rows exact, and take them in random order among those of the short transactions",
+		"bystander_p99_us", day, func(c *Config) {
+			c.Rows, c.Scatter, c.Budget = []int64{8_000_000, 3_000_000}, string(workload.TenthInts), 16_000_000
+		}},
 	{"day", "Short transactions alone", "bystander_p99_us", day, func(*Config) {}},
 	{"rings", "Planted deadlocks over daytime traffic", "ring_p99_us", day, func(c *Config) { c.Rings, c.Clients = 20, 8 }},
 	{"bank", "Transfers that deadlock by themselves, over daytime traffic", "transfer_p99_us", day, func(c *Config) { c.Transfers = 2000 }},
@@ -202,6 +207,10 @@ func (c Config) Validate() error {
 		return errors.New("--accounts must be at least 2")
 	case !slices.Contains(workload.Shapes, workload.Shape(c.Shape)):
 		return fmt.Errorf("--shape must be one of %v", workload.Shapes)
+	case c.Scatter != "" && !slices.Contains(workload.KeyKinds, workload.KeyKind(c.Scatter)):
+		return fmt.Errorf("--scatter must be one of %v", workload.KeyKinds)
+	case c.Scatter != "" && (len(c.Rows) == 0 || c.Partitions > 0 || c.Shuffled || c.isDisturbed() || c.Shape != string(workload.Spaced)):
+		return errors.New("--scatter needs --rows, and goes with none of --partitions, --shuffled, --shape, a fault or an obstacle")
 	case len(c.Rows) > 0 && slices.Min(c.Rows) < 1 || c.Workload == "bulk" && len(c.Rows) != 1:
 		return errors.New("--rows must be positive, and one number for bulk")
 	case c.Workload == "large-step" && (!slices.Contains(stepCaseNames(), c.Case) || c.Scale <= 0 || c.Rate <= 0 || c.Of > 1):
@@ -327,6 +336,9 @@ func (c Config) Settlements() []workload.Settlement {
 	all := workload.Settlements(c.Rows[:min(len(c.Rows), c.Tables)]...)
 	for i := range all {
 		all[i].CallSize, all[i].Shape, all[i].Shuffled = c.CallSize, workload.Shape(c.Shape), c.Shuffled
+		if c.Scatter != "" {
+			all[i].Probes = 64
+		}
 		if c.NoKeyUpdate {
 			all[i].Mode = keyspace.NoKeyUpdate
 		}

@@ -44,6 +44,9 @@ func (r *Result) Violations() (all []string) {
 	if r.Conflicts > 0 {
 		all = append(all, fmt.Sprintf("exclusion was broken %d times; first, %s", r.Conflicts, r.FirstConflict))
 	}
+	if n := begun(r.tally(workload.Trespass)); n > 0 {
+		all = append(all, fmt.Sprintf("%d rows were granted while a settlement held them", n))
+	}
 	if entries := r.entries(); r.MaxEntries > 0 && entries > r.MaxEntries {
 		all = append(all, fmt.Sprintf("a transaction retained %d entries in a table, over the bound of %d", entries, r.MaxEntries))
 	}

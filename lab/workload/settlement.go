@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"rowlock/internal/clock"
@@ -21,6 +23,9 @@ type Settlement struct {
 	Shape    Shape
 	Mode     keyspace.Mode // zero for Exclusive
 	Shuffled bool          // within each call
+
+	// Probes is how many of its rows others ask for once it has them all. That checks keys which no range shows to be held.
+	Probes int
 
 	OnFirstPart bool // and not on the generator that its table picks
 }
@@ -139,7 +144,32 @@ func (s Settlement) attempt(ctx context.Context, env *Env) error {
 		env.report(one)
 	}
 	if whole.Err == nil {
-		whole.Err = txn.Validate(ctx)
+		granted := s.probe(ctx, env)
+		if whole.Err = txn.Validate(ctx); whole.Err == nil {
+			for _, o := range granted {
+				env.report(o)
+			}
+		}
 	}
 	return env.finish(ctx, txn, whole)
+}
+
+// probe asks for rows from all over s, and returns an outcome for each that is granted.
+func (s Settlement) probe(ctx context.Context, env *Env) []Outcome {
+	const patience = 50 * time.Millisecond
+	outcomes := make([]Outcome, s.Probes)
+	var probes sync.WaitGroup
+	for i := range outcomes {
+		probes.Go(func() {
+			txn, row := env.client(uint64(i)).Begin(Options{Class: Trespass}), s.Row(s.Rows*int64(i)/int64(s.Probes))
+			lockCtx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			_, err := txn.Lock(lockCtx, s.Table, keyspace.Exclusive, []keyspace.Key{keyspace.Int(row)})
+			now := clock.Now()
+			outcomes[i] = Outcome{Class: Trespass, Due: now, Begun: now, Acquired: now, Released: now, Err: err}
+			_ = txn.Release(ctx) // the answer has been noted
+		})
+	}
+	probes.Wait()
+	return slices.DeleteFunc(outcomes, func(o Outcome) bool { return o.Err != nil })
 }

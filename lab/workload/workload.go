@@ -51,7 +51,8 @@ const (
 	Chained    Class = "chained"    // one of an Obstacle's chain
 	Settling   Class = "settlement" // one attempt at a whole settlement
 	SettleCall Class = "settlement-call"
-	Ring       Class = "ring" // one outcome for all of a ring's members
+	Trespass   Class = "trespass" // one that was granted a row of a settlement which still held it
+	Ring       Class = "ring"     // one outcome for all of a ring's members
 	Transfer   Class = "transfer"
 	Fee        Class = "fee" // a payment that locks the fee account
 )
