@@ -161,9 +161,10 @@ func TestAServerThatLocksNothingIsCaught(t *testing.T) {
 		"day --rate 1 --nope": "unknown flag",
 		"day --generator 2/2": "from 0 to N-1",
 
-		"hot --hold 5ms --partitions 4": "exclusion was broken",
-		"skewed --callers 200":          "exclusion was broken",
-		"deep --callers 200":            "exclusion was broken",
+		"hot --hold 5ms --partitions 4":  "exclusion was broken",
+		"scattered --rate 0 --rows 1000": "while a settlement held them",
+		"skewed --callers 200":           "exclusion was broken",
+		"deep --callers 200":             "exclusion was broken",
 		"rough-night --fault= --callers 200 --tables 1 --rows 1000 --hold 20ms": "exclusion was broken",
 		"rough-night --duration 2s": "only an owner of rowlock",
 		"convoy --stall 1m":         "must outlast",

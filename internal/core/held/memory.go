@@ -31,6 +31,14 @@ func (m *Memory) Scarce() bool { return m.Used() > m.scarceAbove() }
 // Crowded reports whether the largest transactions are about to be refused.
 func (m *Memory) Crowded() bool { return m.Used() > m.crowdedAbove() }
 
+// CrowdedFor reports whether a transaction with so many entries is about to be refused.
+func (m *Memory) CrowdedFor(entries int) bool {
+	if entries < SmallEntries {
+		return m.Used() > m.limit/100*83
+	}
+	return m.Crowded()
+}
+
 func (m *Memory) crowdedAbove() int64 { return m.limit / 100 * 75 }
 
 // AboveScarce returns how many bytes of what is scarce are in use. It can be negative.
@@ -66,6 +74,9 @@ func (m *Memory) notePeak(used int64) {
 // ShortEntries is the most that a transaction can have and still be among the last to be refused memory.
 const ShortEntries = 32
 
+// SmallEntries is the same for those that are refused next to last.
+const SmallEntries = 256
+
 // KeptFrom returns how much of Left a transaction with so many entries may not take, in a Memory of limit bytes.
 func KeptFrom(entries int, limit int64) int64 {
 	m := Memory{limit: limit}
@@ -80,7 +91,7 @@ func (m *Memory) ceiling(entries int) int64 {
 	switch {
 	case entries <= ShortEntries:
 		percent = 96
-	case entries <= 256:
+	case entries <= SmallEntries:
 		percent = 88
 	case entries <= 4096:
 		percent = 84

@@ -240,6 +240,24 @@ func TestANodeDiscardsACopyBeforeItRefusesALock(t *testing.T) {
 	s.wantStandby("")
 }
 
+func TestAStandbyHasRoomForAllThatItsOwnerGrants(t *testing.T) {
+	s := newSite(t, Config{Memory: held.NewMemory(1 << 20)}, Config{Shards: 2, Memory: held.NewMemory(1 << 20)})
+	a, b := s.nodes[0], s.nodes[1]
+	s.name(b)
+	p, own := withBudget(a.rig, 1<<20).connect(1), b.connect(2)
+	for call, status := int64(1), wire.Status_OK; status == wire.Status_OK; call++ {
+		id := p.send(durable(lockOf(1, uint64(call), span(call*100, 100)...)))
+		s.settle()
+		status = p.answer(id).GetStatus()
+	}
+	if !b.config.Memory.Crowded() {
+		t.Fatalf("the copy has only %d bytes", b.config.Memory.Used())
+	}
+	own.ok(with(lockOf(1, 1, 1), func(r *wire.Request) { r.Shard, r.Table = 1, 1 }))
+	s.pass(probeIdleEvery, p, own)
+	s.wantStandby("B")
+}
+
 func TestAStandbyStaysUntilItsReplacementHasCaughtUp(t *testing.T) {
 	s, a, b := newPair(t)
 	c, p := s.join(newRig(t, Config{})), a.connect(1)

@@ -36,6 +36,24 @@ func TestATransactionIsMirroredAfterASecondOfWorkAndNotOfWaiting(t *testing.T) {
 	}
 }
 
+func TestATransactionIsMirroredAbove10000ExactKeys(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.nameStandbys()
+	a := d.begin(d.Clients[0])
+	for table := range 100 {
+		for key := range 100 {
+			a.lock(table, keyspace.Exclusive, key, ignore)
+		}
+	}
+	if d.run(300 * time.Millisecond); a.Locked() != 10_000 || a.Mirrored() {
+		t.Fatalf("with %d keys, mirrored is %v", a.Locked(), a.Mirrored())
+	}
+	d.take(a, 1, 100)
+	if d.run(100 * time.Millisecond); !d.isAtStandby(a, 1) || !d.isAtStandby(a, 2) {
+		t.Error("its standbys do not have it")
+	}
+}
+
 func TestCoarseningMirrorsATransactionInAllItsShards(t *testing.T) {
 	d := newBed(1, time.Millisecond)
 	d.nameStandbys()
