@@ -60,13 +60,15 @@ type layoutSource func(context.Context, *pgx.Conn) (layout, error)
 
 // read makes one try, and completes s.
 func read[ID, Row any](ctx context.Context, db DB, s *Stamp[ID], layoutAt layoutSource, columns string, scan pgx.RowToFunc[Row]) (found []Row, stamped int, err error) {
-	collect := func(rows pgx.Rows) (err error) {
-		found, err = pgx.CollectRows(rows, scan)
-		return err
-	}
 	if s.single() && distinctNames(columns) {
 		var batch pgx.Batch
-		batch.Queue("", s.stamping(ctx, layoutAt, func() string { return s.stampAndSelect(columns) })).Query(collect)
+		batch.Queue("", s.stamping(ctx, layoutAt, func() string { return s.stampAndSelect(columns) })).Query(func(rows pgx.Rows) (err error) {
+			found, err = pgx.CollectRows(rows, func(pgx.CollectableRow) (Row, error) {
+				s.storage = new(userColumns{rows}.hidden())
+				return scan(userColumns{rows})
+			})
+			return err
+		})
 		if err := db.SendBatch(ctx, &batch).Close(); err != nil || len(found) == 1 {
 			return found, len(found), err
 		}
@@ -76,13 +78,16 @@ func read[ID, Row any](ctx context.Context, db DB, s *Stamp[ID], layoutAt layout
 	var batch pgx.Batch
 	var n, rows int // a second row of one id could pass for that of another
 	batch.Queue("", s.stamping(ctx, layoutAt, func() string { return s.stampForRead() })).Query(func(answers pgx.Rows) error {
-		_, err := pgx.ForEachRow(answers, []any{nil, &n, &stamped}, func() error {
+		_, err := pgx.ForEachRow(answers, []any{nil, &n, &stamped, &s.storage}, func() error {
 			rows += n
 			return nil
 		})
 		return err
 	})
-	batch.Queue("", lateQuery(func(*pgx.Conn) (string, []any, error) { return s.selectColumns(columns), []any{s.keys}, nil })).Query(collect)
+	batch.Queue("", lateQuery(func(*pgx.Conn) (string, []any, error) { return s.selectColumns(columns), []any{s.keys}, nil })).Query(func(rows pgx.Rows) (err error) {
+		found, err = pgx.CollectRows(rows, scan)
+		return err
+	})
 	err = db.SendBatch(ctx, &batch).Close() // which is when the stamps have committed
 	if err == nil && rows > stamped {
 		err = fmt.Errorf("%w: an id matches several rows of %s", ErrNoRow, s.table.Name)

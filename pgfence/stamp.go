@@ -20,6 +20,7 @@ type Stamp[ID any] struct {
 	locks   lockList
 	layout  layout
 	keys    *string // the ids, as a parameter
+	storage *string // the files of the rows' tables at the Read
 }
 
 // stampFor returns one that has yet to be completed.
@@ -49,6 +50,7 @@ func (s *Stamp[ID]) complete(ctx context.Context, conn *pgx.Conn, layoutAt layou
 // row's position among the ids, from 1. So "balance = ($1::bigint[])[rowlock_n]" gives each row a value of its own.
 //
 // A batch that is sent outside a transaction commits as a whole or not at all. Its error is [Stale] if a stamp has gone.
+// If the table has been rewritten since the Read, the error has the SQLSTATE 40001 too, and [Run] retries.
 // It fails with another error if a trigger or a policy skips a row, and with [rowlock.ErrInvalid] if a parameter has no argument.
 //
 // To change a row's key, lock the new key too. The row then has no stamp, like one that has just been inserted.
@@ -72,7 +74,7 @@ func (s Stamp[ID]) updateOne(batch *pgx.Batch, set string, args []any) {
 		returning set_config('rowlock.new_key', case when %[7]s <> rowlock_id then array[%[7]s]::text else 'same' end, true)`,
 		t.Name, set, l.home, len(args)+3, l.text(t.Key), s.rows(len(args)+1), t.Key)
 	batch.Queue(update, append(slices.Clip(args), s.keys, s.fences[0], t.Name)...)
-	batch.Queue(l.closing, t.Name, s.cluster, s.keys, s.fences[0], l.opening, l.unstamp, s.locks.param())
+	batch.Queue(l.closing, t.Name, s.cluster, s.keys, s.fences[0], l.opening, l.unstamp, s.locks.param(), s.storage)
 }
 
 // Delete queues the deletion of all the rows, on the same terms as Update.
@@ -94,9 +96,10 @@ type statement struct {
 // statements are those of a write. They have PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
 func (s Stamp[ID]) statements(opening, sql string, args []any) [3]statement {
 	locks := s.locks.param()
+	closing := fmt.Sprintf("select %[1]srowlock_close($1, $2, $3, $4, $5), %[1]srowlock_need_storage($6::text::oid[])", s.layout.home)
 	return [3]statement{
 		{opening, []any{s.table.Name, s.cluster, s.keys, s.fenceArg(), len(s.ids), locks}},
 		{sql, append(slices.Clip(args), s.keys, s.fenceArg())},
-		{"select " + s.layout.home + "rowlock_close($1, $2, $3, $4, $5)", []any{len(s.ids), s.layout.unstamp, s.table.Name, s.cluster, locks}},
+		{closing, []any{len(s.ids), s.layout.unstamp, s.table.Name, s.cluster, locks, s.storage}},
 	}
 }

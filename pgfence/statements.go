@@ -106,19 +106,25 @@ func (s Stamp[ID]) lockAll() string {
 	return s.lock(", rowlock_mine, rowlock_n", ", "+s.rows(3)+" order by rowlock_n")
 }
 
-// stampForRead also selects a number of rows, and that of the ids which have one. A single id gets that answer for each of its rows.
+// storageOf is explained in sql/storage.sql. relations is an array of the rows' tables.
+func (s Stamp[ID]) storageOf(relations string) string {
+	return fmt.Sprintf("%srowlock_storage($1::text::regclass, %s)", s.layout.home, relations)
+}
+
+// stampForRead also selects a number of rows, that of the ids which have one, and their storage. A single id gets that answer for each of its rows.
 func (s Stamp[ID]) stampForRead() string {
 	if s.single() {
-		return fmt.Sprintf("select %s, 1, 1 from %s", s.stampOne("READ"), s.lockOne(s.keyParam(3)))
+		return fmt.Sprintf("select %s, 1, 1, %s from %s", s.stampOne("READ"), s.storageOf("array[rowlock_relation]"), s.lockOne(s.keyParam(3)))
 	}
-	return fmt.Sprintf("select %s, count(*), count(distinct rowlock_n) from %s", s.stampAll("READ"), s.lockAll())
+	return fmt.Sprintf("select %s, count(*), count(distinct rowlock_n), %s from %s",
+		s.stampAll("READ"), s.storageOf("array_agg(distinct rowlock_relation)"), s.lockAll())
 }
 
 // stampAndSelect is for a single row's own columns, which are as new as the row that it locks. Those of a view need not be,
-// so there it finds nothing. OFFSET keeps the stamping from being moved before the lock.
+// so there it finds nothing. OFFSET keeps the stamping from being moved before the lock. The row's storage is the last column.
 func (s Stamp[ID]) stampAndSelect(columns string) string {
 	locked := s.lock(", "+columns, fmt.Sprintf(" as stamped where %s = %s and %t offset 0", s.table.Key, s.keyParam(3), s.layout.kind != view))
-	return fmt.Sprintf("select %s from %s where %s is not null", columns, locked, s.stampOne("READ"))
+	return fmt.Sprintf("select %s, %s from %s where %s is not null", columns, s.storageOf("array[rowlock_relation]"), locked, s.stampOne("READ"))
 }
 
 // open checks the stamps before a write. Parameter 5 is the number of ids.
@@ -133,12 +139,12 @@ func (s Stamp[ID]) openOne(operation, id string) string {
 	return fmt.Sprintf("select %srowlock_open(count(%s), $5) from %s", s.layout.home, s.stampOne(operation), s.lockOne(id))
 }
 
-// closeOne follows the UPDATE of updateOne. Parameters 5 and 6 are the layout's opening and unstamp, and 7 is the locks.
+// closeOne follows the UPDATE of updateOne. Parameters 5 and 6 are the layout's opening and unstamp, 7 is the locks, and 8 the storage.
 func (s Stamp[ID]) closeOne() string {
 	return fmt.Sprintf(`select case when current_setting('rowlock.new_key', true) <> '' then %[1]srowlock_stamp_one($1::text::regclass, $2, 'UPDATE',
 			split_part(current_setting('rowlock.row'), '(', 1)::oid, current_setting('rowlock.key'), current_setting('rowlock.written')::bigint, $4, null) end,
 		case when current_setting('rowlock.new_key', true) is distinct from 'same' then %[1]srowlock_close_one($5, $6, $1, $2, $3, $4, $7) end,
-		set_config('rowlock.new_key', '', true), set_config('rowlock.checked', '', true)`, s.layout.home)
+		set_config('rowlock.new_key', '', true), set_config('rowlock.checked', '', true), %[1]srowlock_need_storage($8::text::oid[])`, s.layout.home)
 }
 
 // unstamp is for the rows that a write has given the new keys in parameter 3.

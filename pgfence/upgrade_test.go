@@ -1,6 +1,7 @@
 package pgfence_test
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
@@ -117,34 +118,40 @@ func TestTablesOfEarlierReleasesKeepTheirFences(t *testing.T) {
 			}
 		}
 	}
-	scenes["de84848f's stamps, removals, floors and pin are kept"] = func(b bank) {
-		const functions = "select sum(hashtext(prosrc)) from pg_proc where starts_with(proname, 'rowlock_')"
-		b.exec("drop schema public cascade; create schema public; create table accounts (id bigint)")
-		b.must(accounts.Install(b.Context(), b.db))
-		current := b.number(functions)
-		b.exec(`drop schema public cascade; create schema public; create table accounts (id bigint primary key, balance bigint not null);
-			insert into accounts select id, 10 * id from generate_series(1, 20) id`)
-		b.exec(b.installOf("de84848f"))
-		paused, later, folded := b.read(1), b.read(1), b.credit(2)
-		b.keepFewRemovals()
-		b.must(b.send(replacing(b.read(2), 2)))
-		b.replaceOthers()
-		recent := b.credit(3)
-		b.must(b.send(replacing(b.read(3), 3)))
+	for _, release := range []string{"de84848f", "b8a2a260"} {
+		scenes[release+"'s stamps, removals, floors and pin are kept"] = func(b bank) {
+			const functions = "select sum(hashtext(prosrc)) from pg_proc where starts_with(proname, 'rowlock_')"
+			first, second, folded := b.grant(1), b.grant(1), b.credit(2)
+			paused, later := b.readUnder(first, 1), b.readUnder(second, 1)
+			b.exec("drop schema public cascade; create schema public; create table accounts (id bigint)")
+			b.must(accounts.Install(b.Context(), b.db))
+			current := b.number(functions)
+			b.exec(`drop schema public cascade; create schema public; create table accounts (id bigint primary key, balance bigint not null);
+				insert into accounts select id, 10 * id from generate_series(1, 20) id`)
+			b.exec(b.installOf(release))
+			b.must(errors.Join(b.stampAsBefore(first, "READ", 1, 0, first.Fence), b.stampAsBefore(second, "READ", 1, 0, second.Fence)))
+			b.keepFewRemovals()
+			b.removeAsBefore(2, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20)
+			recent := b.credit(3)
+			b.removeAsBefore(3)
+			if b.number("select count(*) from rowlock_floors") == 0 {
+				b.Fatal("no removal has been folded")
+			}
 
-		b.must(accounts.Install(b.Context(), b.db))
-		if b.number(functions) != current {
-			b.Error("the functions differ from those of a new database")
+			b.must(accounts.Install(b.Context(), b.db))
+			if b.number(functions) != current {
+				b.Error("the functions differ from those of a new database")
+			}
+			_, _, err := pgfence.Read(b.Context(), b.db, accounts, rowlock.Grant{Cluster: "another", Fence: 1}, []int64{4}, "balance", pgx.RowTo[int64])
+			b.wantWrongCluster(err)
+			b.wantStale(b.write(7, paused))
+			b.wantStale(folded())
+			b.wantStale(recent())
+			b.must(errors.Join(b.write(8, later), b.credit(2)()))
+			b.wantBalances(8, 21)
 		}
-		_, _, err := pgfence.Read(b.Context(), b.db, accounts, rowlock.Grant{Cluster: "another", Fence: 1}, []int64{4}, "balance", pgx.RowTo[int64])
-		b.wantWrongCluster(err)
-		b.wantStale(b.write(7, paused))
-		b.wantStale(folded())
-		b.wantStale(recent())
-		b.must(errors.Join(b.write(8, later), b.credit(2)()))
-		b.wantBalances(8, 1)
 	}
-	for _, release := range []string{"01b90d7", "ae9974d2", "e3ee674e", "c4073806", "de84848f"} {
+	for _, release := range []string{"01b90d7", "ae9974d2", "e3ee674e", "c4073806", "de84848f", "b8a2a260"} {
 		scenes["a superuser may upgrade what another role has installed with "+release] = func(b bank) {
 			b.exec("drop schema public cascade; create schema public")
 			owner := b
@@ -177,6 +184,19 @@ func (b bank) stampAsBefore(grant rowlock.Grant, operation string, id, written, 
 	return err
 }
 
+// removeAsBefore makes the calls by which the programs of de84848f and b8a2a260 read and deleted accounts, each under a grant of its own.
+// The rows stay, as if they had been inserted again.
+func (b bank) removeAsBefore(ids ...int64) {
+	for _, id := range ids {
+		grant := b.grant(id)
+		locks := fmt.Sprintf(`{"rows":[{"space":"1/1","key":"%s","fence":%d}]}`, base64.StdEncoding.EncodeToString(rowlock.Int(id).Append(nil)), grant.Fence)
+		for _, operation := range []string{"READ", "DELETE"} {
+			b.exec(fmt.Sprintf("select rowlock_stamp('accounts', '%s', '%s', array['accounts'::regclass::oid], '{%d}'::text[], '{0}', '{%d}', '%s')",
+				grant.Cluster, operation, id, grant.Fence, locks))
+		}
+	}
+}
+
 func (b bank) readUnder(grant rowlock.Grant, ids ...int64) pgfence.Stamp[int64] {
 	_, stamp, err := pgfence.Read(b.Context(), b.db, accounts, grant, ids, "balance", pgx.RowTo[int64])
 	b.must(err)
@@ -185,7 +205,7 @@ func (b bank) readUnder(grant rowlock.Grant, ids ...int64) pgfence.Stamp[int64] 
 
 func TestProgramsCarryOnThoughAnOldOneCallsInstall(t *testing.T) {
 	scenes := map[string]func(bank){}
-	for _, release := range []string{"e3ee674e", "c4073806"} {
+	for _, release := range []string{"e3ee674e", "c4073806", "b8a2a260"} {
 		scenes[release] = func(b bank) {
 			b.exec(b.installOf(release))
 			paused, pausedCredit := b.read(1), b.credit(2)

@@ -101,6 +101,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A write of pgfence undid an ALTER TABLE ... USING](a-write-undid-an-alter-table.md) |
 |  | [pgfence failed on PostgreSQL 13 with a bare syntax error](pgfence-named-no-least-version.md) |
 |  | [pgfence could not read several ids of an enum, or of uint8](pgfence-could-not-read-several-ids-of-some-types.md) |
 |  | [pgfence took a user's column by its name, in an empty table or a partition](pgfence-took-a-column-by-its-name.md) |
