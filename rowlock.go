@@ -124,6 +124,7 @@ type Grant struct {
 	Waited time.Duration
 
 	table  Table
+	mode   Mode
 	shards int
 	fences map[int]int64
 	txn    *Txn

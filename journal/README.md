@@ -138,6 +138,7 @@ These entries were written for the present core.
 | [embedding](embedding.md) | a node inside a program or a test, its start in 55 ms, and the ways to install |
 | [removed-rows-keep-a-fence](removed-rows-keep-a-fence.md) | a removed row leaves its fence, at first by its lock and then in a floor, so that a stale increment cannot reach the next row |
 | [stamps-apart-from-rows](stamps-apart-from-rows.md) | a read must fire no trigger, so its stamp is in a table of its own |
+| [a-held-lock-is-never-stale](a-held-lock-is-never-stale.md) | a transaction's own later fences refuse none of its reads and increments, and why that admits no rival |
 | [cheap-fences-in-postgresql](cheap-fences-in-postgresql.md) | a fenced read and write of one row cost three plain updates, with any number of partitions |
 | [pinning-the-cluster](pinning-the-cluster.md) | storage accepts the grants of one cluster id, until an operator moves the pin |
 | [one-stream-for-a-caller](one-stream-for-a-caller.md) | the public API in order and in batches, across broken connections |

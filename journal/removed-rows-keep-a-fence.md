@@ -49,3 +49,4 @@ The floors above [refused valid increments](bugs/pgfences-floors-refused-increme
 
 Nobody else writes to an old generation, so the fold need not wait for the commit, and its trigger is gone. What a running transaction holds back, VACUUM could not have freed either.
 A long transaction now names the newest committed generation, and the client knows which grants an `Unlock` or a `RollbackTo` can have reached.
+The age of a transaction has since been [replaced by a record of those that are running](bugs/several-slow-reads-can-make-an-increment-stale.md).

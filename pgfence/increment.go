@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"rowlock"
-	"rowlock/internal/client/grants"
 	"rowlock/internal/clock"
 )
 
@@ -25,8 +24,7 @@ func (t Table[ID]) Increment(ctx context.Context, batch *pgx.Batch, grant rowloc
 	if err != nil {
 		return err
 	}
-	origin, known := grants.OriginOf(grant)
-	if !known && len(ids) > 0 {
+	if s.locks.Rows == nil {
 		return fmt.Errorf("%w: the grant is not one that a transaction has returned", rowlock.ErrInvalid)
 	}
 	needArguments(batch, set, args)
@@ -34,7 +32,7 @@ func (t Table[ID]) Increment(ctx context.Context, batch *pgx.Batch, grant rowloc
 	for i := range statements {
 		batch.Queue("", lateQuery(func(conn *pgx.Conn) (_ string, _ []any, err error) {
 			if i == 0 {
-				statements, err = s.increment(ctx, conn, origin, set, args)
+				statements, err = s.increment(ctx, conn, set, args)
 			}
 			return statements[i].sql, statements[i].args, err
 		})).Fn = func(results pgx.BatchResults) error {
@@ -42,7 +40,7 @@ func (t Table[ID]) Increment(ctx context.Context, batch *pgx.Batch, grant rowloc
 			if outdated(err) {
 				s.layout.forget()
 			}
-			return adviseInstall(err)
+			return s.explain(adviseInstall(err), false)
 		}
 	}
 	return nil
@@ -53,27 +51,22 @@ func (t Table[ID]) Increment(ctx context.Context, batch *pgx.Batch, grant rowloc
 const longTransaction = 250 * time.Millisecond
 
 // increment completes s, and returns the statements to send on conn now.
-func (s *Stamp[ID]) increment(ctx context.Context, conn *pgx.Conn, origin grants.Origin, set string, args []any) (statements [3]statement, err error) {
+func (s *Stamp[ID]) increment(ctx context.Context, conn *pgx.Conn, set string, args []any) (statements [3]statement, err error) {
 	if err := s.complete(ctx, conn, s.table.cachedLayout); err != nil {
 		return statements, err
 	}
-	keys := make([]rowlock.Key, len(s.ids))
-	for i, id := range s.ids {
-		keys[i] = s.table.LockKey(id)
-	}
-	s.locks.Own = s.locks.ownFences(origin)
-	s.locks.Freed = !origin.Log.Kept(origin.Call, origin.Table, keys) // asked second, so that it covers the time of all those grants
-	if len(s.ids) > 0 && clock.Now().Sub(origin.Began) >= longTransaction {
+	locks := s.excusingOwn(false)
+	if len(s.ids) > 0 && clock.Now().Sub(s.origin.Began) >= longTransaction {
 		var last int64
 		if err := conn.QueryRow(ctx, "select "+s.layout.home+"rowlock_seen_generation()").Scan(&last); err != nil {
 			s.layout.forget()
 			return statements, adviseInstall(err)
 		}
-		if origin.Held(keys) { // which proves something only after the query
-			s.locks.Seen = last
+		if s.origin.Held(s.lockKeys) { // which proves something only after the query
+			locks.Seen = last
 		}
 	}
-	statements = s.statements(s.openIncrement(), s.noteChanges(s.update(set, args), "", ""), args)
+	statements = s.statements(s.openIncrement(locks), s.noteChanges(s.update(set, args), "", ""), args, locks)
 	opening, update := &statements[0], &statements[1]
 	opening.args = append(opening.args, s.recount(), s.keys)
 	if s.layout.movesRows {
@@ -84,9 +77,9 @@ func (s *Stamp[ID]) increment(ctx context.Context, conn *pgx.Conn, origin grants
 }
 
 // openIncrement has the parameters of open, and then recount and the ids again.
-func (s Stamp[ID]) openIncrement() string {
+func (s Stamp[ID]) openIncrement(locks lockList) string {
 	const repeatedIDs = "(count(distinct rowlock_n) - count(distinct rowlock_key))"
-	stamp, count, rows := s.stampAll("INCREMENT"), "count(*) - "+repeatedIDs, s.lockAll()
+	stamp, count, rows := s.stampAll("INCREMENT", locks.withOrder("$6")), "count(*) - "+repeatedIDs, s.lockAll()
 	if s.single() {
 		stamp, count, rows = "null", "count("+s.stampOne("INCREMENT")+")", s.lockOne(s.keyParam(3))
 	}

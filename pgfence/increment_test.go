@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"rowlock"
-	"rowlock/lab/suite"
 	"rowlock/pgfence"
 )
 
@@ -308,16 +307,13 @@ func TestRunCompletesAnIncrementThatHasWaitedForAnotherTransaction(t *testing.T)
 }
 
 func TestAWriteIsNotStaleForAnIncrementOfItsOwnTransaction(t *testing.T) {
-	suite.KnownIssue(t)
 	play(t, map[string]func(bank){"that is queued before it": func(b bank) {
 		txn := b.locks.Begin()
 		defer txn.Release(b.Context())
 		stamp := b.readUnder(b.hold(txn, rowlock.Exclusive, 1), 1)
 		batch := b.increments(b.hold(txn, rowlock.Increment, 1), 1)
 		stamp.Update(batch, "balance = balance - 5")
-		if err := b.send(batch); pgfence.Stale(err) {
-			b.Errorf("no lock has been lost, but it got %v", err)
-		}
+		b.wantStillHeld(b.send(batch))
 	}})
 }
 

@@ -25,7 +25,7 @@ var ErrNoRow = errors.New("pgfence: no such row")
 // is paused keeps PostgreSQL's own locks on the rows.
 //
 // Do pass the transaction that will write, if that is REPEATABLE READ or SERIALIZABLE and has already run a statement.
-// It cannot see a stamp that commits later, so its write would fail with SQLSTATE 40001 at every attempt.
+// It cannot see a stamp that commits later, so its write would fail at every attempt, with an error that says so.
 func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Grant, ids []ID, columns string, scan pgx.RowToFunc[Row]) ([]Row, Stamp[ID], error) {
 	s, err := t.stampFor(grant, ids)
 	if err != nil {
@@ -43,7 +43,7 @@ func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Gr
 		}
 		switch {
 		case err != nil:
-			return nil, Stamp[ID]{}, adviseInstall(err)
+			return nil, Stamp[ID]{}, s.explain(adviseInstall(err), true)
 		case len(found) != len(ids):
 			return nil, Stamp[ID]{}, fmt.Errorf("%w: %s has %d of the %d asked for", ErrNoRow, t.Name, len(found), len(ids))
 		case stamped == len(ids):
@@ -60,9 +60,10 @@ type layoutSource func(context.Context, *pgx.Conn) (layout, error)
 
 // read makes one try, and completes s.
 func read[ID, Row any](ctx context.Context, db DB, s *Stamp[ID], layoutAt layoutSource, columns string, scan pgx.RowToFunc[Row]) (found []Row, stamped int, err error) {
+	locks := s.excusingOwn(true)
 	if s.single() && distinctNames(columns) {
 		var batch pgx.Batch
-		batch.Queue("", s.stamping(ctx, layoutAt, func() string { return s.stampAndSelect(columns) })).Query(func(rows pgx.Rows) (err error) {
+		batch.Queue("", s.stamping(ctx, layoutAt, locks, func() string { return s.stampAndSelect(columns) })).Query(func(rows pgx.Rows) (err error) {
 			found, err = pgx.CollectRows(rows, func(pgx.CollectableRow) (Row, error) {
 				s.storage = new(userColumns{rows}.hidden())
 				return scan(userColumns{rows})
@@ -77,7 +78,7 @@ func read[ID, Row any](ctx context.Context, db DB, s *Stamp[ID], layoutAt layout
 	// Other columns need a statement of their own. The stamping may wait for an earlier holder's commit, and sees no other row of that.
 	var batch pgx.Batch
 	var n, rows int // a second row of one id could pass for that of another
-	batch.Queue("", s.stamping(ctx, layoutAt, func() string { return s.stampForRead() })).Query(func(answers pgx.Rows) error {
+	batch.Queue("", s.stamping(ctx, layoutAt, locks, func() string { return s.stampForRead(locks) })).Query(func(answers pgx.Rows) error {
 		_, err := pgx.ForEachRow(answers, []any{nil, &n, &stamped, &s.storage}, func() error {
 			rows += n
 			return nil
@@ -104,10 +105,10 @@ func distinctNames(columns string) bool {
 }
 
 // stamping gives s its layout and its keys before it asks for the statement.
-func (s *Stamp[ID]) stamping(ctx context.Context, layoutAt layoutSource, statement func() string) lateQuery {
+func (s *Stamp[ID]) stamping(ctx context.Context, layoutAt layoutSource, locks lockList, statement func() string) lateQuery {
 	return func(conn *pgx.Conn) (sql string, args []any, err error) {
 		err = s.complete(ctx, conn, layoutAt)
-		return statement(), []any{s.table.Name, s.cluster, s.keys, s.fenceArg(), s.locks.param()}, err
+		return statement(), []any{s.table.Name, s.cluster, s.keys, s.fenceArg(), locks.param()}, err
 	}
 }
 

@@ -263,7 +263,6 @@ func TestRemovalsOfOtherRowsRefuseNoIncrementWhoseLockIsHeld(t *testing.T) {
 }
 
 func TestRemovalsOfOtherRowsRefuseNoIncrementAfterSeveralSlowReadsInItsBatch(t *testing.T) {
-	suite.KnownIssue(t)
 	play(t, map[string]func(bank){"under READ COMMITTED": func(b bank) {
 		_, _, grant := b.longHolder()
 		b.must(b.sendSlowly(b.increments(grant, 1), b.replaceOthers, b.replaceOthers))
@@ -291,9 +290,11 @@ func TestAFoldAndOtherWorkDoNotHinderEachOther(t *testing.T) {
 			deletion := replacing(b.read(11, 12, 13, 14, 15, 16, 17, 18))
 			tx := b.snapshot(pgx.RepeatableRead)
 			b.must(b.send(replacing(b.read(5), 5)))
+			const folded = "select coalesce(max(generation), -1) from rowlock_floors"
+			before := b.number(folded)
 			b.must(errors.Join(tx.SendBatch(b.Context(), deletion).Close(), tx.Commit(b.Context())))
-			if n := b.number("select count(*) from rowlock_recent_removals"); n > 9 {
-				b.Errorf("%d removals are kept, though only 9 are newer than the snapshot", n)
+			if n := b.number("select count(*) from rowlock_recent_removals"); n > 9+4 || b.number(folded) == before {
+				b.Errorf("%d removals are kept, though only 9 are newer than the snapshot, and 4 in the generations that it may have named", n)
 			}
 		},
 		"the fold's transaction stays open": func(b bank) {
@@ -402,7 +403,6 @@ func TestAGrantThatWasGivenBackOpensNoReplacedRowToAStaleRival(t *testing.T) {
 }
 
 func TestAReadIsNotStaleForARemovalByItsOwnTransaction(t *testing.T) {
-	suite.KnownIssue(t)
 	play(t, map[string]func(bank){"of another row under the same lock": func(b bank) {
 		byTens, txn := accounts, b.locks.Begin()
 		defer txn.Release(b.Context())

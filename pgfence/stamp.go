@@ -13,27 +13,31 @@ import (
 
 // A Stamp is the right to change the rows that were read, until someone else reads one of them under a later grant.
 type Stamp[ID any] struct {
-	table   Table[ID]
-	cluster string
-	ids     []ID
-	fences  []int64
-	locks   lockList
-	layout  layout
-	keys    *string // the ids, as a parameter
-	storage *string // the files of the rows' tables at the Read
+	table    Table[ID]
+	cluster  string
+	ids      []ID
+	lockKeys []rowlock.Key
+	fences   []int64
+	origin   grants.Origin // zero if no transaction has returned the grant
+	locks    lockList
+	layout   layout
+	keys     *string // the ids, as a parameter
+	storage  *string // the files of the rows' tables at the Read
 }
 
 // stampFor returns one that has yet to be completed.
 func (t Table[ID]) stampFor(grant rowlock.Grant, ids []ID) (Stamp[ID], error) {
-	s := Stamp[ID]{table: t, cluster: grant.Cluster, ids: slices.Clone(ids), fences: make([]int64, len(ids))}
+	s := Stamp[ID]{table: t, cluster: grant.Cluster, ids: slices.Clone(ids), lockKeys: make([]rowlock.Key, len(ids)), fences: make([]int64, len(ids))}
 	for i, id := range ids {
-		s.fences[i] = grant.FenceOf(t.LockKey(id))
+		s.lockKeys[i] = t.LockKey(id)
+		s.fences[i] = grant.FenceOf(s.lockKeys[i])
 		if s.fences[i] == 0 {
 			return Stamp[ID]{}, fmt.Errorf("%w: the grant has no fence for row %v", rowlock.ErrInvalid, id)
 		}
 	}
 	if origin, known := grants.OriginOf(grant); known || len(ids) == 0 {
-		s.locks = s.listLocks(origin)
+		s.origin = origin
+		s.locks = s.listLocks()
 	}
 	return s, nil
 }
@@ -49,7 +53,8 @@ func (s *Stamp[ID]) complete(ctx context.Context, conn *pgx.Conn, layoutAt layou
 // Update queues an update of all the rows. set is a SET clause with args as its parameters, and in it rowlock_n is a
 // row's position among the ids, from 1. So "balance = ($1::bigint[])[rowlock_n]" gives each row a value of its own.
 //
-// A batch that is sent outside a transaction commits as a whole or not at all. Its error is [Stale] if a stamp has gone.
+// A batch that is sent outside a transaction commits as a whole or not at all. Its error is [Stale] if a rival has taken a stamp.
+// If the transaction itself has since used a row under another grant, the write is refused too, but not as Stale: read the row again.
 // If the table has been rewritten since the Read, the error has the SQLSTATE 40001 too, and [Run] retries.
 // It fails with another error if a trigger or a policy skips a row, and with [rowlock.ErrInvalid] if a parameter has no argument.
 //
@@ -73,8 +78,8 @@ func (s Stamp[ID]) updateOne(batch *pgx.Batch, set string, args []any) {
 	update := fmt.Sprintf(`update %s set %s, fence = %srowlock_open_one($%d::text::regclass, tableoid, ctid, %s, fence, rowlock_mine) from %s
 		returning set_config('rowlock.new_key', case when %[7]s <> rowlock_id then array[%[7]s]::text else 'same' end, true)`,
 		t.Name, set, l.home, len(args)+3, l.text(t.Key), s.rows(len(args)+1), t.Key)
-	batch.Queue(update, append(slices.Clip(args), s.keys, s.fences[0], t.Name)...)
-	batch.Queue(l.closing, t.Name, s.cluster, s.keys, s.fences[0], l.opening, l.unstamp, s.locks.param(), s.storage)
+	s.queue(batch, update, append(slices.Clip(args), s.keys, s.fences[0], t.Name)...)
+	s.queue(batch, l.closing, t.Name, s.cluster, s.keys, s.fences[0], l.opening, l.unstamp, s.locks.param(), s.storage)
 }
 
 // Delete queues the deletion of all the rows, on the same terms as Update.
@@ -83,8 +88,8 @@ func (s Stamp[ID]) Delete(batch *pgx.Batch) {
 }
 
 func (s Stamp[ID]) change(batch *pgx.Batch, operation, sql string, args []any) {
-	for _, st := range s.statements(s.open(operation), s.noteChanges(sql, "", ""), args) {
-		batch.Queue(st.sql, st.args...)
+	for _, st := range s.statements(s.open(operation), s.noteChanges(sql, "", ""), args, s.locks) {
+		s.queue(batch, st.sql, st.args...)
 	}
 }
 
@@ -94,8 +99,8 @@ type statement struct {
 }
 
 // statements are those of a write. They have PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
-func (s Stamp[ID]) statements(opening, sql string, args []any) [3]statement {
-	locks := s.locks.param()
+func (s Stamp[ID]) statements(opening, sql string, args []any, list lockList) [3]statement {
+	locks := list.param()
 	closing := fmt.Sprintf("select %[1]srowlock_close($1, $2, $3, $4, $5), %[1]srowlock_need_storage($6::text::oid[])", s.layout.home)
 	return [3]statement{
 		{opening, []any{s.table.Name, s.cluster, s.keys, s.fenceArg(), len(s.ids), locks}},

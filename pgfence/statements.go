@@ -77,24 +77,27 @@ func (s Stamp[ID]) lock(more, from string) string {
 // stampOne is a call for each row that lock gives, and stampAll is one for them all.
 // Parameters 1 and 2 are the table's name and the cluster's id, and 3 and 4 are the ids and the fences. A read has its locks in 5, and a write in 6.
 func (s Stamp[ID]) stampOne(operation string) string {
-	return fmt.Sprintf("%srowlock_stamp_one($1::text::regclass, $2, '%s', rowlock_relation, %s, rowlock_written, $4%s)",
-		s.layout.home, operation, s.layout.text("rowlock_key"), locksParam(operation))
-}
-
-func (s Stamp[ID]) stampAll(operation string) string {
-	return fmt.Sprintf("%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array_agg(rowlock_relation), "+
-		"%[1]srowlock_texts(array_agg(rowlock_key)), array_agg(rowlock_written), array_agg(rowlock_mine)%[3]s)",
-		s.layout.home, operation, locksParam(operation))
-}
-
-func locksParam(operation string) string {
-	switch operation {
-	case "NEW KEY":
-		return ", null" // or it could as well mean the function of an earlier release
-	case "READ":
-		return ", $5"
+	locks := "$6"
+	if operation == "READ" {
+		locks = "$5"
 	}
-	return ", $6"
+	return fmt.Sprintf("%srowlock_stamp_one($1::text::regclass, $2, '%s', rowlock_relation, %s, rowlock_written, $4, %s)",
+		s.layout.home, operation, s.layout.text("rowlock_key"), locks)
+}
+
+func (s Stamp[ID]) stampAll(operation, locks string) string {
+	return fmt.Sprintf("%[1]srowlock_stamp($1::text::regclass, $2, '%[2]s', array_agg(rowlock_relation), "+
+		"%[1]srowlock_texts(array_agg(rowlock_key)), array_agg(rowlock_written), array_agg(rowlock_mine), %[3]s)",
+		s.layout.home, operation, locks)
+}
+
+// withOrder is the expression for the list in parameter param. A slack must reach no other row than its own,
+// so the list is told which id each locked row is of: an id may have no row, or several.
+func (l lockList) withOrder(param string) string {
+	if l.Slack == nil {
+		return param
+	}
+	return "(" + param + "::text::jsonb || jsonb_build_object('order', array_agg(rowlock_n)))::text"
 }
 
 func (s Stamp[ID]) lockOne(id string) string {
@@ -112,12 +115,12 @@ func (s Stamp[ID]) storageOf(relations string) string {
 }
 
 // stampForRead also selects a number of rows, that of the ids which have one, and their storage. A single id gets that answer for each of its rows.
-func (s Stamp[ID]) stampForRead() string {
+func (s Stamp[ID]) stampForRead(locks lockList) string {
 	if s.single() {
 		return fmt.Sprintf("select %s, 1, 1, %s from %s", s.stampOne("READ"), s.storageOf("array[rowlock_relation]"), s.lockOne(s.keyParam(3)))
 	}
 	return fmt.Sprintf("select %s, count(*), count(distinct rowlock_n), %s from %s",
-		s.stampAll("READ"), s.storageOf("array_agg(distinct rowlock_relation)"), s.lockAll())
+		s.stampAll("READ", locks.withOrder("$5")), s.storageOf("array_agg(distinct rowlock_relation)"), s.lockAll())
 }
 
 // stampAndSelect is for a single row's own columns, which are as new as the row that it locks. Those of a view need not be,
@@ -132,7 +135,7 @@ func (s Stamp[ID]) open(operation string) string {
 	if s.single() {
 		return s.openOne(operation, s.keyParam(3))
 	}
-	return fmt.Sprintf("select %s, %srowlock_open(count(*), $5) from %s", s.stampAll(operation), s.layout.home, s.lockAll())
+	return fmt.Sprintf("select %s, %srowlock_open(count(*), $5) from %s", s.stampAll(operation, "$6"), s.layout.home, s.lockAll())
 }
 
 func (s Stamp[ID]) openOne(operation, id string) string {
@@ -149,7 +152,7 @@ func (s Stamp[ID]) closeOne() string {
 
 // unstamp is for the rows that a write has given the new keys in parameter 3.
 func (s Stamp[ID]) unstamp() string {
-	return fmt.Sprintf("select %s from %s", s.stampAll("NEW KEY"),
+	return fmt.Sprintf("select %s from %s", s.stampAll("NEW KEY", "null"),
 		s.lock(", 0::bigint as rowlock_mine", fmt.Sprintf(" where %s = any($3::%s[])", s.table.Key, s.table.KeyType)))
 }
 

@@ -14,17 +14,13 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Many silent cuts in a row outlast a lease in the libraries](many-silent-cuts-in-a-row-outlast-a-lease.md) |
 |  | [The ledger starves PgBouncer in the simple protocol](the-ledger-starves-pgbouncer-in-the-simple-protocol.md) |
 |  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
-|  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
-|  | [A write is stale after an increment of its own transaction](a-write-is-stale-after-its-own-increment.md) |
 |  | [The libraries stay at a cut-off node after a rollback](the-libraries-stay-at-a-cut-off-node-after-a-rollback.md) |
-|  | [A REPEATABLE READ transaction cannot write under a stamp that the pool made after it began](a-repeatable-read-cannot-write-under-a-later-stamp.md) |
 |  | [A flipped bit outside a record's checksum splits etcd, on macOS](a-flipped-bit-outside-a-records-checksum-splits-etcd.md) |
 |  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A far client that must still connect misses a promotion](a-far-client-that-must-connect-misses-a-promotion.md) |
 |  | [Some cycles escape the rule for silent clients](some-cycles-escape-the-rule-for-silent-clients.md) |
-|  | [Several slow reads in its batch can make an increment Stale](several-slow-reads-can-make-an-increment-stale.md) |
 |  | [A hung database drains the ledger's other pools](a-hung-database-drains-the-ledgers-other-pools.md) |
 |  | [A node with thousands of shards can take longer to stop than it is given](a-stop-with-thousands-of-shards-outlasts-its-timeout.md) |
 |  | [A LockAll can lose the room that it kept, and leave its range](a-lockall-can-lose-the-room-that-it-kept.md) |
@@ -68,6 +64,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A REPEATABLE READ transaction cannot write under a stamp that the pool made after it began](a-repeatable-read-cannot-write-under-a-later-stamp.md) |
 |  | [An uncontended call takes a round trip for each 16 KiB of keys](a-big-call-takes-a-round-trip-for-each-chunk.md) |
 |  | [Breaks at a starved owner in a flood cost clients their leases](breaks-at-a-starved-owner-in-a-flood-cost-leases.md) |
 |  | [A payment that has used up its yields keeps its rows for as long as it queues](a-payment-out-of-yields-keeps-its-rows-in-a-long-queue.md) |
@@ -101,6 +98,9 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Several slow reads in its batch can make an increment Stale](several-slow-reads-can-make-an-increment-stale.md) |
+|  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
+|  | [A write is stale after an increment of its own transaction](a-write-is-stale-after-its-own-increment.md) |
 |  | [A write of pgfence undid an ALTER TABLE ... USING](a-write-undid-an-alter-table.md) |
 |  | [pgfence failed on PostgreSQL 13 with a bare syntax error](pgfence-named-no-least-version.md) |
 |  | [pgfence could not read several ids of an enum, or of uint8](pgfence-could-not-read-several-ids-of-some-types.md) |

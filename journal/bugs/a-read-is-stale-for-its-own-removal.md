@@ -1,6 +1,6 @@
 # A read is stale for a removal by its own transaction
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -14,4 +14,8 @@ Another attempt must excuse no removal for a grant that was given back, and a tr
 
 **Also.** An increment is refused in the same way if its grant is [only in doubt](an-increment-under-a-freed-grant-let-a-rival-write.md).
 
-**Test.** `TestAReadIsNotStaleForARemovalByItsOwnTransaction` in `pgfence`, marked as expected to fail.
+**Fix.** [A held lock is never `Stale`](../a-held-lock-is-never-stale.md). A transaction now records what it gives back from its start, in bounded memory.
+
+**Cost.** A grant is in doubt, and can be refused as before, if 4,096 separate rollbacks have followed it, or if it is reached by an `Unlock` of other keys after 10,000 have been unlocked.
+
+**Tests.** `TestAReadIsNotStaleForARemovalByItsOwnTransaction` and `TestAGrantOutlivesItsTransactionsLaterUses` in `pgfence`, which failed before.

@@ -1,6 +1,6 @@
 # A REPEATABLE READ transaction cannot write under a stamp that the pool made after it began
 
-Ids: none (found later). State: open in part.
+Ids: none (found later). State: ended by a changed rule.
 
 **Found by** a model-run test of de84848f on real processes.
 
@@ -18,5 +18,8 @@ With no rival, every attempt fails with SQLSTATE 40001 (54 in 5 s), so `pgfence.
 3. A lock that another connection holds for it would not end together with the writer's transaction, and can be lost unnoticed.
 4. `Read` is not told which transaction will write, so it cannot stamp there instead. `Run` cannot give up early, since a rival causes the same error, and that must be retried.
 
-**Tests.** `TestARepeatableReadWritesWhatThePoolHasReadSinceItBegan` in `pgfence/isolation_test.go` shows it, and `TestARepeatableReadWritesWhatItHasReadItself` the way round.
+**What is true now.** The write is still refused, which is a stated limit. But point 4 was wrong: [if the lock is still held, no rival has caused the error](../a-held-lock-is-never-stale.md). It now says what to do, and `Run` returns it after three attempts.
+Point 2 has a gap too: an `INSERT` into a unique index sees past the snapshot, so a second index on the stamps could tell whose the latest is. Every `Read` would pay for that index, so it was not built.
+
+**Tests.** `TestRunGivesUpOnARefusalThatNoRivalHasCaused` in `pgfence` shows the error, and `TestARepeatableReadWritesWhatItHasReadItself` the way round. The test that wanted the write to pass is gone.
 For the ledger, `TestALargeSettlementCommitsWhateverTheDefaultIsolation` in `examples/ledger/settings_test.go`.

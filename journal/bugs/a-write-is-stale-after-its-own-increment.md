@@ -1,6 +1,6 @@
 # A write is stale after an increment of its own transaction
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -18,4 +18,6 @@ cf7cc764 kept them, and gave `ErrInvalid` where the refusal named one. The test 
 - a write after an own deletion and insert under a later grant, where the row has fence 0;
 - the first case, if the batch is read result by result.
 
-**Test.** `TestAWriteIsNotStaleForAnIncrementOfItsOwnTransaction` in `pgfence`, marked as expected to fail.
+**Fix.** [A held lock is never `Stale`](../a-held-lock-is-never-stale.md). The reads now pass. The writes are still refused, since they would undo the later use, but with an error that says so, and `Run` ends.
+
+**Tests.** `TestAWriteIsNotStaleForAnIncrementOfItsOwnTransaction`, `TestAGrantOutlivesItsTransactionsLaterUses` and `TestRunGivesUpOnARefusalThatNoRivalHasCaused` in `pgfence`, which failed before.

@@ -17,3 +17,5 @@ Ids: none (found later). State: fixed.
 **Cost.** Two false refusals are open again: [of a read](a-read-is-stale-for-its-own-removal.md) and [of a write](a-write-is-stale-after-its-own-increment.md).
 
 **Test.** The exclusive scenes of `TestAGrantThatWasGivenBackOpensNoReplacedRowToAStaleRival` in `pgfence`. The other two ways have no test of their own.
+
+Both false refusals have since [been ended](../a-held-lock-is-never-stale.md).

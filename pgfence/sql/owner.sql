@@ -7,7 +7,7 @@ declare
 begin
     for object in
         select 'table ' || oid::regclass from pg_class
-        where oid = any('{rowlock_stamps, rowlock_pin, rowlock_recent_removals, rowlock_floors}'::regclass[]) and relowner <> founder
+        where oid = any('{rowlock_stamps, rowlock_pin, rowlock_recent_removals, rowlock_floors, rowlock_folds}'::regclass[]) and relowner <> founder
         union all
         select 'function ' || oid::regprocedure from pg_proc
         where pronamespace = '@home@'::regnamespace and starts_with(proname, 'rowlock_') and proowner <> founder

@@ -1,8 +1,7 @@
 -- A row that takes the place of another starts without a stamp. That refuses a stale write, which must find its own, but not
 -- a stale increment, which has none. So whoever deletes a row, or gives it a new key, leaves an entry with its lock and its fence.
 --
---  1. An increment is refused if its lock has an entry with a higher fence, unless that fence is of its own transaction.
---     Even that refuses it if its lock may have been given back: a rival could have come between, whom the increment's fence would let in.
+--  1. An increment is refused if its lock has an entry with a higher fence. excusingOwn in locks.go keeps its own transaction's from doing so.
 --     It goes by the lock because PostgreSQL may have several spellings of one key.
 --  2. Only the latest generations of entries are kept. Each older entry is folded: it raises the floor of its space, which is its lock's
 --     table and shard. A floor counts as an entry for every key there. A new grant is above it, since a shard's fences rise.
@@ -10,8 +9,9 @@
 --     so a floor that is made of those does not refuse it. Otherwise a long transaction could be refused at every attempt.
 --  4. A fold is part of a user's transaction, which may stay open or prepared for long. So others must not need what it locks:
 --     removals write only to the newest generation, and increments only select from floors and old generations.
---  5. A batch that is running can name nothing more. So a fold, like VACUUM, leaves what is newer than the oldest running transaction.
---     It also leaves the last generation before that, which the batch may have named.
+--  5. A batch that is running can name nothing more. So each fold records which transactions are running, and an increment names the latest
+--     record's generation. A fold leaves what is newer than the last record from before every running transaction began.
+--     It goes back one record more, since a record may commit between the naming and the batch.
 --  6. The first read of a row is refused by an entry too, but by no floor. It sees all that was written, and cannot name a generation.
 --
 -- The parameter locks is a lockList of locks.go.
@@ -40,6 +40,11 @@ create table if not exists rowlock_floors (
     primary key (relation, space)
 );
 
+create table if not exists rowlock_folds (
+    generation bigint primary key, -- the newest at the time
+    running    text[] not null     -- virtual ids, which a transaction has before it writes, and between its snapshots
+);
+
 -- An earlier release kept this for its own programs, whose increments rowlock_stamp now refuses outright.
 drop table if exists rowlock_removals;
 
@@ -63,29 +68,24 @@ create or replace function rowlock_above(relation oid) returns setof oid languag
     select id from above
 $$;
 
-create or replace function rowlock_keeps_snapshot() returns boolean language sql stable as $$
-    select current_setting('transaction_isolation') in ('repeatable read', 'serializable')
-$$;
-
 -- rowlock_fold_removals is rules 2 and 5. If another transaction is folding, or has since this one's snapshot, the work is left for the next time.
 create or replace function rowlock_fold_removals() returns void language plpgsql as $$
 declare
-    first_kept bigint := @home@.rowlock_newest_generation() - 2;
-    wrapped_around constant integer := -10000000; -- an entry that seems so much newer than the caller is in fact very old
-    oldest integer;
-    any_named boolean;
-    first_newer bigint;
+    now_running text[];
+    last_needed bigint;
+    first_kept bigint;
 begin
-    -- Another role's state may be hidden, and autovacuum has no role. The caller is among these, so its own entries stay.
-    select max(greatest(age(backend_xmin), age(backend_xid))), bool_or(pid <> pg_backend_pid() or not @home@.rowlock_keeps_snapshot())
-    into oldest, any_named from pg_stat_activity
-    where datname = current_database() and usesysid is not null and state is distinct from 'idle in transaction' and coalesce(backend_xmin, backend_xid) is not null;
     if not pg_try_advisory_xact_lock(x'726f776c'::int, '@home@.rowlock_floors'::regclass::oid::int) then
         return;
     end if;
-    first_newer := (select min(generation) from @home@.rowlock_recent_removals where fence > 0 and age(xmin) between wrapped_around and oldest);
-    first_kept := least(first_kept, first_newer, -- a rollback can leave generations empty
-        (select max(generation) from @home@.rowlock_recent_removals where any_named and generation < first_newer and fence > 0));
+    -- Another role's state may be hidden, and autovacuum has no role. The caller is among these, so its own entries stay.
+    perform pg_stat_clear_snapshot();
+    now_running := array(select virtualxid from pg_locks join pg_stat_activity using (pid)
+        where virtualxid = virtualtransaction and datname = current_database() and usesysid is not null and state is distinct from 'idle in transaction');
+    last_needed := (select generation from @home@.rowlock_folds where not running && now_running order by generation desc offset 1 limit 1);
+    first_kept := least(coalesce(last_needed, 0), @home@.rowlock_newest_generation() - 2);
+    delete from @home@.rowlock_folds where generation < last_needed;
+    insert into @home@.rowlock_folds select max(generation), now_running from @home@.rowlock_recent_removals where fence > 0 on conflict do nothing;
     with folded as (delete from @home@.rowlock_recent_removals where generation < first_kept and fence > 0 returning *)
     insert into @home@.rowlock_floors as floor (relation, space, fence, generation)
     select relation, space, max(fence), max(generation) from folded group by 1, 2
@@ -110,19 +110,6 @@ begin
     end if;
 end $$;
 
-create or replace function rowlock_is_own(locks jsonb, space text, fence bigint) returns boolean language sql stable as $$
-    select (locks #> array['own', space] @> to_jsonb(fence)) is true
-$$;
-
--- rowlock_check_removal is rule 1. It fails, or returns false.
-create or replace function rowlock_check_removal(removal rowlock_recent_removals, mine bigint, locks jsonb) returns boolean language plpgsql as $$
-begin
-    if locks -> 'freed' is not null or not @home@.rowlock_is_own(locks, removal.space, removal.fence) then
-        perform @home@.rowlock_fence(removal.fence, mine, false);
-    end if;
-    return false;
-end $$;
-
 -- rowlock_sought gives the entries that could refuse an increment, each with the increment's fence.
 create or replace function rowlock_sought(top oid, locks jsonb) returns table (relation oid, space text, key bytea, mine bigint) language sql stable as $$
     select distinct above, held.space, @home@.rowlock_lock_key(held.key), held.fence
@@ -141,7 +128,7 @@ begin
     insert into @home@.rowlock_recent_removals as removal (relation, space, key, generation, fence)
     select relation, space, key, generation, -mine from @home@.rowlock_sought(top, locks), generate_series(newest - 2, newest) as generation
     order by key, relation, space collate "C", generation
-    on conflict (relation, space, key, generation) do update set fence = removal.fence where @home@.rowlock_check_removal(removal, -excluded.fence, locks);
+    on conflict (relation, space, key, generation) do update set fence = removal.fence where @home@.rowlock_fence(removal.fence, -excluded.fence, false) is null;
     raise sqlstate 'RLUND';
 exception when sqlstate 'RLUND' then
     return @home@.rowlock_newest_generation() = newest;
@@ -152,7 +139,7 @@ end $$;
 create or replace function rowlock_check_removals(top oid, locks jsonb) returns void language plpgsql as $$
 begin
     if (case current_setting('transaction_isolation') when 'serializable' then not @home@.rowlock_probe_removals(top, locks) else true end) then
-        perform (select count(@home@.rowlock_check_removal(removal, mine, locks)) from @home@.rowlock_recent_removals as removal
+        perform (select count(@home@.rowlock_fence(removal.fence, mine, false)) from @home@.rowlock_recent_removals as removal
             where (relation, space, key) = (sought.relation::regclass, sought.space, sought.key))
         from @home@.rowlock_sought(top, locks) as sought;
     end if;
@@ -167,14 +154,11 @@ begin
 end $$;
 
 -- rowlock_seen_generation is for rule 3. It goes by committed rows, since a crash can set the sequence back.
--- The floors will do for a transaction that keeps its snapshot, and under SERIALIZABLE it must not read where all removals write.
+-- Under SERIALIZABLE it must not read where all removals write. The floors are for those that an earlier release has folded, with no record.
 create or replace function rowlock_seen_generation() returns bigint language plpgsql security definer
     set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = off as $$
 begin
-    if @home@.rowlock_keeps_snapshot() then
-        return (select coalesce(max(generation) + 1, 0) from @home@.rowlock_floors);
-    end if;
-    return (select coalesce(max(generation), 0) from @home@.rowlock_recent_removals where fence > 0);
+    return greatest(0, (select max(generation) from @home@.rowlock_folds), (select max(generation) + 1 from @home@.rowlock_floors));
 end $$;
 
 create or replace function rowlock_forget_dropped_tables() returns void language sql security definer set search_path = pg_catalog, pg_temp as $$

@@ -36,16 +36,33 @@ create or replace function rowlock_caller() returns name language sql stable as 
     select coalesce(nullif(current_setting('role'), 'none')::name, session_user)
 $$;
 
+-- rowlock_slacks gives the slacks of a lockList by row, or null if it has none. excusingOwn in locks.go explains them.
+create or replace function rowlock_slacks(top oid, relations oid[], keys text[], locks jsonb) returns jsonb language plpgsql as $$
+begin
+    if locks -> 'slack' is null then
+        return null;
+    end if;
+    return (select jsonb_object_agg(place, slack) from (
+        select concat(coalesce(relation, top), ' ', @home@.rowlock_digest(key)) as place,
+            min((locks -> 'slack' -> (coalesce((locks -> 'order' -> (n::int - 1))::int, 1) - 1))::bigint) as slack
+        from unnest(relations, keys) with ordinality as asked(relation, key, n) group by 1) as slacks);
+end $$;
+
+create or replace function rowlock_slack(slacks jsonb, relation oid, id bytea) returns bigint language sql stable as $$
+    select case when slacks is null then 0 else coalesce((slacks -> concat(relation, ' ', id))::bigint, 0) end
+$$;
+
 -- rowlock_stamp_increments leaves a stamp with the highest fence of any increment, which refuses earlier readers and writers as any stamp does.
 -- Its previous is then minus one, less the last reader's or writer's fence, which refuses the earlier increments of other transactions.
 -- It stays until the next write.
 create or replace function rowlock_stamp_increments(top oid, relations oid[], keys text[], writtens bigint[], fences bigint[], locks jsonb) returns void language plpgsql as $$
 declare
+    slacks jsonb := @home@.rowlock_slacks(top, relations, keys, locks);
     ignored bigint;
 begin
     with asked as (
-        select distinct on (1, 2) coalesce(relation, top) as relation, @home@.rowlock_digest(key) as id, written, fence, n
-        from unnest(relations, keys, writtens, fences) with ordinality as asked(relation, key, written, fence, n)
+        select distinct on (1, 2) coalesce(relation, top) as relation, @home@.rowlock_digest(key) as id, written, fence
+        from unnest(relations, keys, writtens, fences) as asked(relation, key, written, fence)
     ), stamped as (
         insert into @home@.rowlock_stamps as stamp (relation, id, written, fence, previous)
         select relation, id, fence, greatest(fence, written), -1 - written from asked
@@ -55,8 +72,7 @@ begin
         returning relation, id, -1 - previous as last_holder, written as mine
     )
     select count(@home@.rowlock_fence(last_holder, mine, false)) into ignored from stamped
-    where last_holder > mine and not @home@.rowlock_is_own(locks,
-        (select jsonb_object_agg(concat(relation, ' ', id), locks #> array['rows', (n - 1)::text, 'space']) from asked) ->> concat(relation::oid, ' ', id), last_holder);
+    where last_holder > mine + @home@.rowlock_slack(slacks, relation, id);
 end $$;
 
 -- rowlock_follow_moves takes the stamp of each row that has just been incremented to the partition where the row now is.
@@ -110,6 +126,7 @@ declare
     tables oid[];
     places tid[];
     any_new boolean;
+    slacks jsonb;
 begin
     if relations is null or not has_any_column_privilege(caller, top, 'update') or exists (
         select from (select distinct unnest(relations)) as touched(relation)
@@ -149,6 +166,8 @@ begin
     elsif operation = 'MOVED' then
         perform @home@.rowlock_follow_moves(top, relations, keys);
         return;
+    elsif operation = 'READ' and strpos(locks, '"slack"') > 0 then -- which spares most reads the parsing
+        slacks := @home@.rowlock_slacks(top, relations, keys, locks::jsonb);
     end if;
     with stamped as (
         insert into @home@.rowlock_stamps as stamp (relation, id, written, fence, previous)
@@ -156,7 +175,8 @@ begin
         from unnest(relations, keys, writtens, fences) as asked(relation, key, written, fence)
         on conflict (relation, id) do update set written = excluded.written, fence = excluded.fence,
             previous = case stamp.written when excluded.written then stamp.fence else excluded.written end
-        returning ctid as place, previous, case when operation <> 'NEW KEY' then @home@.rowlock_fence(previous, fence, writing) end
+        returning ctid as place, previous,
+            case when operation <> 'NEW KEY' then @home@.rowlock_fence(previous, fence + @home@.rowlock_slack(slacks, relation, id), writing) end
     )
     select array_agg(place), bool_or(previous = 0) into places, any_new from stamped;
     if operation = 'READ' and any_new and locks is not null then

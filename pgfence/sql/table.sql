@@ -4,7 +4,7 @@ drop function if exists rowlock_open(regclass, text), rowlock_close(text), rowlo
     rowlock_stamp(regclass, text, text, oid[], bytea[], bigint[], bigint[]), rowlock_stamp(regclass, text, text, oid[], text[], bigint[], bigint[]),
     rowlock_stamp_one(regclass, text, text, oid, text, bigint, bigint), rowlock_close(bigint, text, text, text),
     rowlock_close_one(text, text, text, text, text, bigint), rowlock_open_increment(bigint, bigint), rowlock_reaches,
-    rowlock_check_column, rowlock_column_has_data, rowlock_was_installed,
+    rowlock_check_column, rowlock_column_has_data, rowlock_was_installed, rowlock_is_own, rowlock_check_removal, rowlock_keeps_snapshot,
     rowlock_stamp_increments(oid, oid[], text[], bigint[], bigint[]), rowlock_note_removals(oid, text[], bigint[]), rowlock_check_removals(oid, text[], bigint[]);
 
 -- rowlock_grant_columns lets each role that may update some columns of a table also use those that pgfence's statements add.

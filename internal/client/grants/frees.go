@@ -19,8 +19,30 @@ type row struct {
 	key   keyspace.Key
 }
 
-// mostUnlocked is how many keys a Log tells apart. An Unlock of more counts as a RollbackTo.
-const mostUnlocked = 100_000
+// A Log tells this much apart, in under 1 MiB. Beyond that it doubts some grants that are still held.
+const (
+	mostUnlocked = 10_000 // keys
+	mostSpans    = 4096
+)
+
+// spans are apart, and in order.
+type spans []Span
+
+func (s spans) with(freed Span) spans {
+	for len(s) > 0 && s[len(s)-1].To >= freed.From {
+		last := s[len(s)-1]
+		s, freed = s[:len(s)-1], Span{min(last.From, freed.From), max(last.To, freed.To)}
+	}
+	if len(s) == mostSpans { // the two oldest become one
+		s[1].From = s[0].From
+		s = s[1:]
+	}
+	return append(s, freed)
+}
+
+func (s spans) reach(call Span) bool {
+	return slices.ContainsFunc(s, func(freed Span) bool { return freed.reaches(call) })
+}
 
 // Now is for the ends of a call for locks.
 func (l *Log) Now() Moment { return Moment(l.now.Load()) }
@@ -30,17 +52,14 @@ func (l *Log) Advance() Moment { return Moment(l.now.Add(1)) }
 
 // RollBack runs free, which gives back all that was locked since a savepoint.
 func (l *Log) RollBack(since Moment, free func() error) error {
-	return l.record(since, free, (*openLog).rollBack)
+	return l.record(since, free, func(open *openLog, freed Span) { open.rolledBack = open.rolledBack.with(freed) })
 }
 
 // Unlock runs free, which gives back these keys if they were locked since a savepoint.
 func (l *Log) Unlock(since Moment, table keyspace.Table, keys []keyspace.Key, free func() error) error {
 	return l.record(since, free, func(open *openLog, freed Span) {
-		if open.fences[table] == nil {
-			return
-		}
 		if len(open.unlocked)+len(keys) > mostUnlocked {
-			open.rollBack(freed)
+			put(&open.overflow, table, open.overflow[table].with(freed))
 			return
 		}
 		for _, key := range keys {
@@ -48,7 +67,7 @@ func (l *Log) Unlock(since Moment, table keyspace.Table, keys []keyspace.Key, fr
 			if earlier, ok := open.unlocked[row{table, key}]; ok {
 				all.From = min(all.From, earlier.From)
 			}
-			open.unlocked[row{table, key}] = all
+			put(&open.unlocked, row{table, key.Clone()}, all)
 		}
 	})
 }
@@ -65,17 +84,13 @@ func (l *Log) record(since Moment, free func() error, note func(*openLog, Span))
 	return err
 }
 
-func (open *openLog) rollBack(freed Span) {
-	spans := open.rolledBack
-	for len(spans) > 0 && spans[len(spans)-1].To >= freed.From {
-		last := spans[len(spans)-1]
-		spans, freed = spans[:len(spans)-1], Span{min(last.From, freed.From), max(last.To, freed.To)}
-	}
-	open.rolledBack = append(spans, freed)
+// KeptAllUsed reports whether the transaction has used a fence, and has given nothing back.
+func (l *Log) KeptAllUsed() (kept bool) {
+	l.with(func(open *openLog) { kept = len(open.used) > 0 })
+	return kept && l.freeing.Load() == 0 && l.lastFreed.Load() == 0
 }
 
 // Kept reports whether the transaction is sure not to have given back these keys of a call's grant.
-// Any later RollbackTo or Unlock puts a call in doubt that came before Open for its table.
 func (l *Log) Kept(call Span, table keyspace.Table, keys []keyspace.Key) (kept bool) {
 	if l.freeing.Load() > 0 {
 		return false
@@ -84,9 +99,7 @@ func (l *Log) Kept(call Span, table keyspace.Table, keys []keyspace.Key) (kept b
 		return true
 	}
 	l.with(func(open *openLog) {
-		since, opened := open.since[table]
-		kept = opened && since <= call.From &&
-			!slices.ContainsFunc(open.rolledBack, func(freed Span) bool { return freed.reaches(call) }) &&
+		kept = !open.rolledBack.reach(call) && !open.overflow[table].reach(call) &&
 			!slices.ContainsFunc(keys, func(key keyspace.Key) bool { return open.unlocked[row{table, key}].reaches(call) })
 	})
 	return kept

@@ -1,8 +1,7 @@
-// Package grants tells package pgfence what the exported fields of a rowlock.Grant do not: whose grant it is, and of which table.
+// Package grants tells package pgfence what the exported fields of a rowlock.Grant do not: whose grant it is, and whether it is still held.
 package grants
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -13,21 +12,23 @@ import (
 // An Origin is where a grant comes from.
 type Origin struct {
 	Table  keyspace.Table
+	Mode   keyspace.Mode
 	Shards int
 	Began  clock.Time                // its transaction
 	Log    *Log                      // of its transaction
-	Call   Span                      // that returned it
-	Held   func([]keyspace.Key) bool // whether these keys of the grant are sure to be held at this instant
+	Held   func([]keyspace.Key) bool // whether these keys are sure to have been held from the grant until this instant
 }
 
 // OriginOf takes a rowlock.Grant, and reports false if no transaction has returned that. Package rowlock sets it.
 var OriginOf func(grant any) (Origin, bool)
 
-// A Log has the fences of a transaction's writing grants in each table, from its first call for Increment there.
-// A stamp with one of those is the transaction's own, and no reason to refuse its increment.
-// It also has what the transaction has given back since that call: see frees.go. It is safe for concurrent use.
+// HoldsAllUsed takes a *rowlock.Txn, and reports whether that has used a fence, and is sure to hold all that it was ever granted. Package rowlock sets it.
+var HoldsAllUsed func(txn any) bool
+
+// A Log has the highest fence that a transaction has used in each table and shard, and what it has given back: see frees.go.
+// Its size does not grow with the transaction's calls. It is safe for concurrent use.
 type Log struct {
-	opened    atomic.Pointer[openLog] // so other transactions allocate nothing
+	opened    atomic.Pointer[openLog] // so most transactions allocate nothing
 	now       atomic.Uint64           // a Moment
 	lastFreed atomic.Uint64           // the Moment after the latest RollbackTo or Unlock
 	freeing   atomic.Int32            // calls of RollbackTo and Unlock that are under way
@@ -35,48 +36,41 @@ type Log struct {
 
 type openLog struct {
 	mu         sync.Mutex
-	fences     map[keyspace.Table]map[int][]int64 // by shard, in rising order
-	since      map[keyspace.Table]Moment          // each was opened
-	rolledBack []Span                             // apart, and in order
+	used       map[space]int64
+	rolledBack spans
 	unlocked   map[row]Span
+	overflow   map[keyspace.Table]spans // the calls of Unlock whose keys did not fit into unlocked
 }
 
-// Open precedes a call for Increment.
-func (l *Log) Open(table keyspace.Table) {
-	if l.opened.Load() == nil {
-		l.opened.CompareAndSwap(nil, &openLog{fences: map[keyspace.Table]map[int][]int64{}, since: map[keyspace.Table]Moment{}, unlocked: map[row]Span{}})
-	}
-	l.with(func(open *openLog) {
-		if open.fences[table] == nil {
-			open.fences[table], open.since[table] = map[int][]int64{}, l.Now()
-		}
-	})
+// A space is where fences can be compared.
+type space struct {
+	table keyspace.Table
+	shard int
 }
 
-// Add follows a writing grant.
-func (l *Log) Add(table keyspace.Table, shard int, fence int64) {
+// Use notes that storage may come to hold a fence of the transaction. It returns the highest so far in that table and shard.
+func (l *Log) Use(table keyspace.Table, shard int, fence int64) (highest int64) {
 	l.with(func(open *openLog) {
-		if shards := open.fences[table]; shards != nil {
-			at, _ := slices.BinarySearch(shards[shard], fence)
-			shards[shard] = slices.Insert(shards[shard], at, fence)
-		}
+		highest = max(open.used[space{table, shard}], fence)
+		put(&open.used, space{table, shard}, highest)
 	})
-}
-
-// After returns the fences above the given one.
-func (l *Log) After(table keyspace.Table, shard int, fence int64) (later []int64) {
-	l.with(func(open *openLog) {
-		all := open.fences[table][shard]
-		at, _ := slices.BinarySearch(all, fence+1)
-		later = slices.Clone(all[at:])
-	})
-	return later
+	return highest
 }
 
 func (l *Log) with(f func(*openLog)) {
-	if open := l.opened.Load(); open != nil {
-		open.mu.Lock()
-		defer open.mu.Unlock()
-		f(open)
+	if l.opened.Load() == nil {
+		l.opened.CompareAndSwap(nil, new(openLog))
 	}
+	open := l.opened.Load()
+	open.mu.Lock()
+	defer open.mu.Unlock()
+	f(open)
+}
+
+// put makes the map at its first use.
+func put[K comparable, V any](m *map[K]V, key K, value V) {
+	if *m == nil {
+		*m = map[K]V{}
+	}
+	(*m)[key] = value
 }
