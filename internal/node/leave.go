@@ -30,7 +30,10 @@ var errAlone = errors.New("no other node can take its shards")
 func (n *node) leave(ctx context.Context) {
 	n.stopping.Store(true)
 	in := n.incarnation()
-	if in == nil || n.cfg.Single {
+	if in == nil {
+		return
+	}
+	if n.agent.Load().ClearMarks(ctx); n.cfg.Single {
 		return
 	}
 	n.log.Info("stopping: handing over")

@@ -16,7 +16,7 @@ import (
 // Live is what a program that embeds a node can ask of it, with no connection and no certificate.
 type Live struct {
 	Self    record.Node
-	Serves  func() error // nil once every shard has an owner, and the node is ready
+	Serves  func() error // nil once every shard has an owner or is lost, and the node is ready
 	Metrics func() metrics.Node
 	Init    func(context.Context, api.Init) (api.Founded, error)
 }
@@ -36,7 +36,8 @@ func (n *node) serves() error {
 		return api.ErrNotJoined
 	}
 	unowned := func(s record.Shard) bool {
-		return s.Owner.ID == "" || s.Owner.Addr == n.self.Addr && s.Owner.ID != in.ID // an earlier process's
+		awaitsOwner := s.Owner.ID == "" && !s.Lost()                             // a lost shard may wait for this very program's recovery
+		return awaitsOwner || s.Owner.Addr == n.self.Addr && s.Owner.ID != in.ID // an earlier process's
 	}
 	if m, _ := in.View.Map(); slices.ContainsFunc(m.Shards, unowned) {
 		return errors.New("some shards have no owner yet")

@@ -77,8 +77,12 @@ func (r *run) checkOpening(shard int, was *view) {
 	for _, w := range v.waits {
 		r.fail(NoRevival, "%s opens shard %d with a wait of %s", n.Name, shard, w.call)
 	}
+	isClaim := record.Mark.IsSet() && !record.Inherit && record.From == 0
+	if isClaim {
+		r.counts.Claims++
+	}
 	for _, b := range v.branches {
-		if !was.has(b.txn) {
+		if !was.has(b.txn) && !(isClaim && b.txn.mayComeBack()) {
 			r.fail(NoRevival, "%s opens shard %d with %s", n.Name, shard, b.txn)
 		}
 		if !record.Inherit {

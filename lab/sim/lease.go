@@ -149,7 +149,7 @@ func (r *run) auditFailovers() {
 
 // silences reports whether f can keep the coordinators from hearing one of the nodes. Their own trouble, and etcd's, must depose nobody.
 func silences(f *world.Fault, nodes world.Hosts) bool {
-	if f.Kind == world.Failover || f.Kind == world.Moving || f.Kind == world.Stale {
+	if f.Kind == world.Failover || f.Kind == world.Moving || f.Kind == world.Stale || f.Kind == world.Unowned {
 		return false
 	}
 	return f.A != world.Etcd && f.Among(nodes|world.Etcd)

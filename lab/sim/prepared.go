@@ -13,12 +13,13 @@ import (
 
 // A preparation is what the oracle knows of a transaction's part in rule 27.
 type preparation struct {
-	stage  stage
-	failed bool          // its Prepare has, whatever an Attach made of it
-	taken  bool          // some client has tried to attach it
-	heir   *world.Client // that is finishing it, or nil
-	handle uint64        // by which the latest Attach names it
-	raced  bool          // a request of an earlier Attach has arrived since that began: rule 27.7
+	stage   stage
+	failed  bool          // its Prepare has, whatever an Attach made of it
+	taken   bool          // some client has tried to attach it
+	givenUp bool          // an operator has cleared the mark of one of its shards, whose holders were all gone
+	heir    *world.Client // that is finishing it, or nil
+	handle  uint64        // by which the latest Attach names it
+	raced   bool          // a request of an earlier Attach has arrived since that began: rule 27.7
 }
 
 type stage uint8
@@ -110,8 +111,8 @@ func (r *run) checkKept(t *txn) {
 	})
 }
 
-// mustKeepItsLocks is rules 27.1 to 27.3. What a promotion may drop is judged as the shard opens.
-func (t *txn) mustKeepItsLocks() bool { return t.stage == prepared && !t.killed && !t.dropped }
+// mustKeepItsLocks is rules 27.1 to 27.3.
+func (t *txn) mustKeepItsLocks() bool { return t.stage == prepared && !t.killed && !t.givenUp }
 
 // mayFailAsPrepared is for the errors that only rule 27 allows.
 func (r *run) mayFailAsPrepared(c *call) bool {

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"rowlock/internal/core/held"
@@ -46,6 +47,7 @@ type trouble struct {
 	suddenMoves, moveOdds                            int // each comes straight after a step of the shard's owner, of one in so many
 	standbyFaults, standbyAmbushes                   int
 	losses                                           int // of an owner, with a client that waits there
+	holderAmbushes                                   int
 	surveys                                          bool
 }
 
@@ -145,6 +147,9 @@ func (p *profile) addTrouble(random *rand.Rand) {
 	if p.cluster.Standbys {
 		p.standbyFaults, p.standbyAmbushes = rarely(random, 3, 1, 1, 3), rarely(random, 3, 1, 1, 2, 6)
 	}
+	if slices.Contains(p.operations, prepare) {
+		p.holderAmbushes, p.cluster.MarkKept = oneOf(random, 0, 1, 1, 2, 4), rarely(random, 2, 5*ms, 50*ms, 500*ms)
+	}
 	if p.anyLease && p.faults > 0 {
 		p.commitAmbushes = random.IntN(3)
 	}
@@ -168,6 +173,14 @@ func (p *profile) enrich(random *rand.Rand) {
 func (p *profile) narrow(random *rand.Rand) {
 	p.trouble = trouble{losses: 1, faults: rarely(random, 3, 1, 2), moves: rarely(random, 4, 1, 3), searchFaults: rarely(random, 6, 1)}
 	p.lasting, p.anyLease, p.timeouts, p.length = lasting{}, true, random.IntN(2) == 0, warmUp+1500*ms
+}
+
+// prepareOften is for the rules of marks.
+func (p *profile) prepareOften(random *rand.Rand) {
+	p.crowd, p.hotKey, p.scans, p.surveys = 0, false, false, false
+	p.cluster.Standbys, p.cluster.MarkKept = true, rarely(random, 2, 5*ms, 50*ms, 500*ms)
+	p.operations = append(p.operations, slices.Repeat([]operation{prepare}, len(p.operations)/2)...)
+	p.holderAmbushes, p.faults = oneOf(random, 1, 2, 4, 6), oneOf(random, 0, 0, 1, 2)
 }
 
 func newTable(random *rand.Rand, place int) table {

@@ -5,7 +5,7 @@
 // that has stepped aside; from the clients, until when each trusts its locks. What was asked and granted it learns as an application would.
 // It works out conflicts, bounds, weights and cycles by itself.
 //
-//	what a seed does    profile.go, workload.go, reuse.go, lasting.go, faults.go
+//	what a seed does    profile.go, workload.go, reuse.go, lasting.go, faults.go, holders.go
 //	what the oracle sees    view.go, graph.go
 //	what it judges    belief.go, outcome.go, victims.go, cycles.go, queues.go, passes.go, yields.go, lease.go, copies.go, mirrors.go, prepared.go, surveys.go
 //	what a fault may cost    excuses.go
@@ -16,6 +16,7 @@
 //	rowlock-lab sim --seed 42         prints every message and fault of that seed
 //
 // The seeds from 1,000,000,000 on are rich in faults that strike a cycle. Those from 2,000,000,000 on lose an owner together with a waiter's client.
+// Those from 3,000,000,000 on prepare most transactions, and lose the holders of their locks.
 //
 // An oracle that cannot fail proves nothing. So testdata/planted holds bugs, each with the promise that it must be seen to break.
 package sim
@@ -69,6 +70,7 @@ const (
 	Copied      Promise = "a copy of a shard has just what its owner has"
 	Survives    Promise = "a mirrored transaction outlives its owner"
 	Kept        Promise = "a prepared transaction keeps its locks for whoever attaches it"
+	Claimed     Promise = "a shard whose prepared locks survive serves again"
 	NoRevival   Promise = "no transaction that has ended comes back"
 	Unmirrored  Promise = "a short transaction waits for no standby"
 	Surveyed    Promise = "a survey shows only what is there"
@@ -135,10 +137,14 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 		closing: map[*world.Client]bool{}, mayCoarsen: map[lockID]*call{}, greeted: map[*world.Client]time.Duration{},
 		toldLeft: map[*world.Client]uint64{}, passed: map[*ask]*passing{}, victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
 	}
-	if seed >= firstRichSeed {
+	switch seed / firstRichSeed {
+	case 0:
+	case 1:
 		r.enrich(random)
-	}
-	if seed >= 2*firstRichSeed {
+	case 3:
+		r.prepareOften(random)
+	default:
+		r.enrich(random)
 		r.narrow(random)
 	}
 	r.cluster.Trace, r.views = trace, make([]view, r.cluster.Shards)
@@ -220,6 +226,7 @@ func (r *run) audit() {
 	r.auditDoubt()
 	r.auditMirrors()
 	r.auditPrepared()
+	r.auditLostShards()
 	r.auditShortCalls()
 	r.auditSlowRoute()
 	for what, s := range r.suspected {

@@ -187,6 +187,7 @@ func (r *run) NodeStepped(n *world.Node) {
 			r.checkCopy(shard)
 			r.ambushStandby(shard)
 			r.ambushWait(shard)
+			r.ambushHolders(shard)
 		}
 	}
 	r.killing = nil

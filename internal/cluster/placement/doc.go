@@ -39,6 +39,7 @@
 //	End(A)        if members/A is no newer than 90, delete it
 //	Promote(7)    if that is so, shards/7 is unchanged and its standby B is a member, write {owner B, epoch 5, B's copy}
 //
-// A shard without a standby goes to any node, empty. A new raft group has no shards' records, and so names no standby.
+// A shard without a standby goes to any node, empty. If it is marked it goes to nobody, until one of the mark's holders claims it.
+// A new raft group has no shards' records, and so names no standby. It does have their marks.
 // If A comes back first, it writes its record again, and the transaction does nothing however late it arrives.
 package placement

@@ -17,7 +17,7 @@
 //	long waits           yield.go, idle.go
 //	victims              victim.go
 //	silent clients       silence.go
-//	two-phase commits    prepare.go, closed.go
+//	two-phase commits    prepare.go, mark.go, seal.go, closed.go
 //	operators            stats.go, survey.go, history.go
 //
 // # Rules

@@ -16,6 +16,7 @@ import (
 //  3. Each is listed with an entry by which it has ended, and means nothing to a copy that has come so far. So a late write harms no later branch.
 //  4. The list is bounded. For a victim that it has no room for, the standby is dropped, unless the shard has prepared locks.
 //  5. No end is taken back once it is wanted for the list. So a branch whose client has gone becomes a victim then.
+//  6. No prepared branch is listed. The list does not outlive the raft group, and a sealed copy does.
 type ends struct {
 	wanted   []end
 	unseen   int // the branches at the front of shard.list that findAwaited has yet to come to
@@ -121,7 +122,7 @@ func (s *shard) wantIfAwaited(st *stream, b *branch) {
 
 // mayWant reports whether the end of b waits for st, and there is room to list it.
 func (s *shard) mayWant(st *stream, b *branch) bool {
-	if s.state != serving || b.locks == nil || !b.abandoned && !b.isEnding() || !st.hasRoomForAwaited() {
+	if s.state != serving || b.locks == nil || b.prepared != nil || !b.abandoned && !b.isEnding() || !st.hasRoomForAwaited() {
 		return false
 	}
 	m := st.members[b]

@@ -11,7 +11,7 @@ import (
 
 func TestEverySessionHearsThatAShardHasLeft(t *testing.T) {
 	for name, leave := range map[string]func(*rig){
-		"Drop":   func(r *rig) { r.Drop(1, r.now) },
+		"Drop":   func(r *rig) { r.Seal(1, r.now) },
 		"Freeze": func(r *rig) { r.must(r.Freeze(1, r.now)) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -127,7 +127,7 @@ func TestANodeCarriesOnInEverySliceOfAMove(t *testing.T) {
 	if lost := live.ok(resumeOf(txns...)).Lost; len(lost) != 0 || slices < 40 {
 		t.Errorf("lost %v, in %d slices", lost, slices)
 	}
-	r.Drop(0, r.now)
+	r.Seal(0, r.now)
 }
 
 func TestAShardWhoseNextEpochIsLateStopsBeforeItsFencesRunOut(t *testing.T) {
@@ -151,7 +151,7 @@ func TestAShardWhoseNextEpochIsLateStopsBeforeItsFencesRunOut(t *testing.T) {
 
 func TestClientsAreToldOnlyNewerRoutes(t *testing.T) {
 	r := newRig(t, Config{Shards: 2})
-	r.Drop(1, r.now)
+	r.Seal(1, r.now)
 	p := r.connect(1)
 	r.SetRoutes([]*wire.Route{{Shard: 0, Epoch: 1, Addr: "here"}, {Shard: 1, Epoch: 3, Addr: "there"}, {Shard: 2, Epoch: 1, Addr: "nowhere"}})
 	r.SetRoutes([]*wire.Route{{Shard: 1, Epoch: 2, Addr: "before"}})

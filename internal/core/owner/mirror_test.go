@@ -305,7 +305,7 @@ func TestAfterAMoveTheFormerOwnerIsTheStandby(t *testing.T) {
 func TestAMoveIsUndoneIfItsReceiverNeverOpensTheShard(t *testing.T) {
 	for name, mishap := range map[string]func(*site, *node){
 		"it is lost":        func(s *site, _ *node) { s.failover() },
-		"it loses its copy": func(s *site, b *node) { b.Drop(0, b.now); b.stale = false },
+		"it loses its copy": func(s *site, b *node) { b.Seal(0, b.now); b.stale = false },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, a, b := newPair(t)

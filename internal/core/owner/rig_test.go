@@ -58,7 +58,7 @@ func (r *rig) open(shard int, inherit bool) {
 // Freeze has the owner learn that it is to go on in the next epoch.
 func (r *rig) Freeze(shard int, now clock.Time) error {
 	epoch, _ := r.Txns(shard, func(*locktable.Branch) {})
-	if order := r.Steer(shard, "A", Record{Owner: "A", Epoch: epoch + 1, Inherit: true}, now); order.Lease != Inherited {
+	if order := r.Steer(shard, Self{ID: "A"}, Record{Owner: "A", Epoch: epoch + 1, Inherit: true}, now); order.Lease != Inherited {
 		return fmt.Errorf("shard %d was not frozen: %+v", shard, order)
 	}
 	return nil
@@ -263,7 +263,7 @@ func (r *rig) wantNothingLeft(peers ...*peer) {
 		r.Fatalf("when all have gone: %+v", stats)
 	}
 	for shard := range r.shards {
-		r.Drop(shard, r.now)
+		r.Seal(shard, r.now)
 	}
 	if used := r.config.Memory.Used(); used != 0 || len(r.rations.taken) != 0 {
 		r.Fatalf("%d bytes are still charged, and the rations are %v", used, r.rations.taken)

@@ -87,7 +87,9 @@ func (s *shard) tend(now clock.Time) {
 			s.fill(st)
 		}
 	}
-	if s.isCopy() {
+	if s.state == serving {
+		s.tendMark()
+	} else if s.isCopy() || s.state == sealed {
 		s.tidyCopy()
 	}
 	s.sweepDebts()

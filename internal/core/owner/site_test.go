@@ -17,18 +17,23 @@ type site struct {
 	noEtcd bool // writes fail
 	mail   []letter
 
+	holders   []string // of the record's mark
+	noKeepers bool     // nothing is saved
+
 	frozenBytes int // that have been sent of a frozen shard
 }
 
 type node struct {
 	*rig
-	name    string
-	seen    Record
-	stirred bool
-	stale   bool // it sees no new record
-	adrift  bool // it is not steered
-	stopped bool // it does nothing, and its mail waits
-	deaf    bool // its mail is lost
+	name     string
+	seen     Record
+	saved    int64
+	stopping bool
+	stirred  bool
+	stale    bool // it sees no new record
+	adrift   bool // it is not steered
+	stopped  bool // it does nothing, and its mail waits
+	deaf     bool // its mail is lost
 }
 
 type letter struct {
@@ -64,7 +69,7 @@ func (s *site) join(r *rig) *node {
 	if s.nodes = append(s.nodes, n); len(s.nodes) == 1 {
 		s.write(Record{Revision: r.shards[0].record.Revision, Owner: n.name, Epoch: r.epochs[0]})
 	} else {
-		r.Drop(0, r.now)
+		r.Seal(0, r.now)
 		r.now = r.now.Add(time.Duration(len(s.nodes)) * 5 * time.Minute)
 	}
 	return n
@@ -154,16 +159,28 @@ func (s *site) steer(n *node) {
 	if n.stirred = false; !n.stale {
 		n.seen = s.record
 	}
-	order := n.Steer(0, n.name, n.seen, n.now)
+	order := n.Steer(0, s.self(n), n.seen, n.now)
+	if order.Save != 0 && !s.noKeepers {
+		n.saved, n.stirred = order.Save, true
+	}
 	if order.Lease == FirstLease || order.Lease == Inherited {
 		n.epochs[0], n.stirred = n.seen.Epoch, true
 		n.must(n.Open(0, n.seen.Epoch, order.Lease == Inherited, n.now))
 	}
 	n.BeginMove(0, n.now)
 	if w := order.Write; w != nil && !s.noEtcd && w.Revision == s.record.Revision {
+		if w.Mark != s.record.Mark {
+			s.holders = []string{w.Owner, w.Standby}
+		}
 		s.record = *w
 		s.record.Revision++
 	}
+}
+
+func (s *site) self(n *node) Self {
+	r := n.seen
+	return Self{ID: n.name, Holder: r.Mark.IsSet() && slices.Contains(s.holders, n.name), Saved: n.saved, Stopping: n.stopping,
+		Named: slices.Contains([]string{r.Owner, r.Standby, r.Candidate, r.Next}, n.name)}
 }
 
 func (s *site) settle() {
@@ -221,7 +238,7 @@ func (s *site) wantNothingLeft(peers ...*peer) {
 		if left := n.contents(); len(left) > 0 && !n.stopped {
 			s.Fatalf("node %s still has %q", n.name, left)
 		}
-		n.Drop(0, n.now)
+		n.Seal(0, n.now)
 		n.wantNothingLeft()
 	}
 }

@@ -48,6 +48,7 @@ type Stats struct {
 	Txns, Waiters, Clients int
 	Outside                int          // of the waiters, those that have yet to be admitted to their table
 	Shards                 []ShardStats // those that it serves
+	Sealed                 []int        // those of which it keeps only the prepared branches, for a claim
 	Overloaded             bool
 }
 
@@ -74,7 +75,10 @@ func (o *Owner) Stats(now clock.Time) Stats {
 
 func (s *shard) addTo(stats *Stats) {
 	stats.add(&s.counts)
-	if s.state == absent || s.isCopy() {
+	if s.state == sealed {
+		stats.Sealed = append(stats.Sealed, s.number)
+	}
+	if s.state == absent || s.state == sealed || s.isCopy() {
 		return
 	}
 	waiters, outside := s.locks.Waiters()

@@ -113,7 +113,7 @@ func TestASurveyShowsNoWaitsOfAShardThatIsBeingDropped(t *testing.T) {
 		}
 		return r.now
 	}
-	if r.Drop(0, r.now); len(v.Waiting) > 0 {
+	if r.Seal(0, r.now); len(v.Waiting) > 0 {
 		t.Errorf("it shows %+v", v.Waiting)
 	}
 }

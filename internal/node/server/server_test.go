@@ -231,7 +231,7 @@ func TestANodeServesWhileOneOfItsShardsChangesItsEpoch(t *testing.T) {
 	}
 	moved := make(chan error, 1)
 	go func() {
-		r.server.Steer(1, "self", owner.Record{Revision: 1, Owner: "self", Epoch: 2, Inherit: true})
+		r.server.Steer(1, owner.Self{ID: "self"}, owner.Record{Revision: 1, Owner: "self", Epoch: 2, Inherit: true})
 		moved <- r.server.Open(1, 2, true)
 	}()
 	for len(moved) == 0 {
@@ -260,7 +260,7 @@ func TestRepliesAreWrittenThoughNoLinkHasATurn(t *testing.T) {
 	waiter.await(wire.Kind_ANSWER)
 	r.must(r.server.Open(1, 1, false))
 	waiter.await(wire.Kind_ROUTES)
-	r.server.Drop(1)
+	r.server.Seal(1)
 	waiter.await(wire.Kind_LEFT)
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // Steer is owner.Owner.Steer.
-func (s *Server) Steer(shard int, self string, r owner.Record) (order owner.Order) {
+func (s *Server) Steer(shard int, self owner.Self, r owner.Record) (order owner.Order) {
 	s.Each(func(o *owner.Owner, now clock.Time) { order = o.Steer(shard, self, r, now) })
 	return order
 }

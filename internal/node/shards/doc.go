@@ -9,6 +9,8 @@
 //  3. A move begins only if both nodes could open the next epoch just now, and only a few run at once (move.go).
 //  4. A shard that has used half of its epoch's fences is handed over to this same node, and stops only once
 //     the map has its next epoch (epoch.go).
+//  5. It asks the keepers whether they have saved a shard's mark, and clears the marks of a node that stops (marks.go).
+//     When the incarnation ends, the server keeps its prepared branches for the next.
 //
 // # A shard's record, from owner A
 //

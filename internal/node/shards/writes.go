@@ -18,9 +18,9 @@ const namingWait = 250 * time.Millisecond
 // A write is to replace one shard's record.
 type write struct{ old, next record.Shard }
 
-// canWait is true of the naming of a standby, unless answers are waiting for the one that it replaces.
+// canWait is true of the naming of a standby, unless answers are waiting for the one that it replaces, or for a new mark.
 func (w write) canWait() bool {
-	return w.old.Candidate.ID != "" && w.next.Standby == w.old.Candidate && !w.old.Silent
+	return w.old.Candidate.ID != "" && w.next.Standby == w.old.Candidate && !w.old.Silent && !w.next.Mark.IsSet()
 }
 
 // writes are those that wait for etcd, the latest for each shard. They go together.

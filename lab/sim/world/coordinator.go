@@ -198,9 +198,9 @@ func (w *World) Recover(others bool) {
 	for _, in := range e.members {
 		in.ended, in.failover = true, f
 	}
-	for shard, s := range e.shards {
-		s.Standby, s.Stream, s.From, s.Candidate, s.Next = "", 0, 0, "", ""
-		e.put(shard, s)
+	for shard := range e.shards {
+		e.put(shard, e.inNewGroup(shard))
+		e.saved[shard] = e.shards[shard]
 	}
 	e.members, e.joining = nil, ""
 	e.list = lease.List{Group: e.list.Group + "'", Version: e.list.Version + 1}

@@ -13,18 +13,21 @@ import (
 type etcd struct {
 	Process
 	placement
+	keepers
 	running      []*coordinator
 	addresses    int                     // that coordinators have had
 	incarnations map[string]*incarnation // by id: all that there have been
 	latest       []uint64                // by shard: the highest epoch that has been opened
 	openers      []Hosts                 // and where
 	moves        []*Fault                // by shard: the move under way
+	losses       []*Fault                // by shard: the wait for a claim
 }
 
 // An incarnation is a node from when it joins until the coordinators end it.
 type incarnation struct {
 	id      string
 	node    *Node
+	group   string
 	ended   bool
 	returns int // as its record in etcd has them
 
@@ -43,14 +46,16 @@ type placement struct {
 
 type assignment struct {
 	owner.Record
-	owner *incarnation
-	move  *move // while it has a Next
+	owner   *incarnation
+	move    *move // while it has a Next
+	holders [2]*Node
 }
 
 func (e *etcd) start(w *World) {
 	e.Process = w.newProcess("etcd", Etcd, func() {})
 	e.shards, e.latest, e.moves = make([]assignment, w.Shards), make([]uint64, w.Shards), make([]*Fault, w.Shards)
 	e.openers, e.incarnations = make([]Hosts, w.Shards), map[string]*incarnation{}
+	e.saved, e.losses = make([]assignment, w.Shards), make([]*Fault, w.Shards)
 	e.revision, e.list, e.setting = 1, lease.List{Group: "g", Version: 1}, lease.Default
 	for range 3 {
 		e.coordinators = append(e.coordinators, e.newAddress())
@@ -70,7 +75,7 @@ func (e *etcd) request(n *Node, f func() (answer func())) {
 }
 
 func (e *etcd) join(n *Node) *incarnation {
-	in := &incarnation{id: fmt.Sprintf("%s/%d", n.Name, len(e.incarnations)), node: n}
+	in := &incarnation{id: fmt.Sprintf("%s/%d", n.Name, len(e.incarnations)), node: n, group: e.list.Group}
 	e.members, e.incarnations[in.id] = append(e.members, in), in
 	e.publish()
 	e.After(10*time.Millisecond, func() { e.assign(e.members) })
@@ -101,7 +106,7 @@ func (e *etcd) end(v verdict, by *coordinator) {
 	e.assign(fit)
 }
 
-// assign takes the incarnations that have ended out of all records. A shard with no owner and no standby goes to one of the given members.
+// assign takes the incarnations that have ended out of all records. A shard with no owner, no standby and no mark goes to one of the given members.
 func (e *etcd) assign(members []*incarnation) {
 	first := e.world.Rand.IntN(max(1, len(members)))
 	for shard, s := range e.shards {
@@ -116,7 +121,9 @@ func (e *etcd) assign(members []*incarnation) {
 		if s.Standby == "" {
 			s.Stream, s.Silent = 0, false
 		}
-		if len(members) > 0 && (s.owner == nil || s.owner.ended) {
+		if isOrphan := s.owner == nil || s.owner.ended; isOrphan && s.Mark.IsSet() {
+			s.Record = s.Failover("")
+		} else if isOrphan && len(members) > 0 {
 			s.Record = s.Failover(members[(first+shard)%len(members)].id)
 		}
 		if s != e.shards[shard] {
@@ -132,21 +139,25 @@ func (e *etcd) put(shard int, s assignment) {
 	}
 	s.Revision, s.owner = s.Revision+1, e.incarnations[s.Owner]
 	e.shards[shard] = s
+	defer e.noteIfLost(shard)
 	if w := e.world; w.Trace != nil {
 		w.Logf("the record of shard %d is %s", shard, showRecord(s.Record))
 	}
 }
 
 // swap is a node's write, on the condition that the record is still as that has seen it.
-func (e *etcd) swap(by *Node, shard int, r owner.Record) {
+func (e *etcd) swap(by *incarnation, shard int, r owner.Record) {
 	s := e.shards[shard]
-	if s.Revision != r.Revision || s.owner.ended {
+	if s.Revision != r.Revision || by.ended {
 		return
+	}
+	if r.Mark != s.Mark {
+		s.holders = e.holdersOf(r)
 	}
 	s.Record = r
 	e.put(shard, s)
 	if e.publish(); s.move != nil {
-		s.move.between(by, s.move.to.node)
+		s.move.between(by.node, s.move.to.node)
 	}
 }
 
@@ -188,6 +199,9 @@ func (e *etcd) opened(n *Node, shard int, epoch uint64) {
 		e.latest[shard], e.openers[shard] = epoch, n.Host
 		if f := e.moves[shard]; f != nil {
 			f.To, e.moves[shard] = e.world.Now, nil
+		}
+		if f := e.losses[shard]; f != nil && !e.world.Lost(shard) {
+			f.To, e.losses[shard] = e.world.Now, nil
 		}
 		e.world.observer.Opened(n, shard)
 	}

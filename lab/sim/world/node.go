@@ -25,22 +25,24 @@ type Node struct {
 	Settings   int          // how many changes of the settings it has learned of
 	Reordering bool         // the present step is a searcher's order that lets a call pass others
 
-	incarnation *incarnation // nil until it has joined
-	joining     bool
-	grantee     lease.Grantee
-	unanswered  map[*coordinator]int // requests for its lease
-	askAt       clock.Time           // when it next asks, or 0
-	placement   placement            // as it last heard
-	epochs      []uint64             // by shard: the one that it last opened, or 0 if the shard has gone elsewhere
-	shards      []helm
-	streams     map[int][]*stream // by shard
-	touched     uint64            // the shards that the present step may have changed, modulo 64
-	memory      *held.Memory
-	busyWith    map[int]func() // the shards that are being steered or opened, and how to finish that at once
-	suspend     func()         // set while that runs
+	incarnation  *incarnation // nil until it has joined
+	joining      bool
+	grantee      lease.Grantee
+	unanswered   map[*coordinator]int // requests for its lease
+	askAt        clock.Time           // when it next asks, or 0
+	placement    placement            // as it last heard
+	epochs       []uint64             // by shard: the one that it last opened, or 0 if the shard has gone elsewhere
+	shards       []helm
+	streams      map[int][]*stream // by shard
+	latestStream map[int]uint64    // by shard: the highest of which it has been sent a batch
+	touched      uint64            // the shards that the present step may have changed, modulo 64
+	memory       *held.Memory
+	busyWith     map[int]func() // the shards that are being steered or opened, and how to finish that at once
+	suspend      func()         // set while that runs
 
 	alarm        clock.Time // when it next works, or 0
 	surveying    bool
+	stopping     bool
 	refusesUntil time.Duration // dials
 	first        *feed
 }
@@ -48,13 +50,13 @@ type Node struct {
 func (w *World) startNode(machine int) {
 	n := &Node{
 		Zone: machine % cmp.Or(w.Zones, len(w.Nodes)), epochs: make([]uint64, w.Shards), shards: make([]helm, w.Shards),
-		unanswered: map[*coordinator]int{}, busyWith: map[int]func(){}, streams: map[int][]*stream{},
+		unanswered: map[*coordinator]int{}, busyWith: map[int]func(){}, streams: map[int][]*stream{}, latestStream: map[int]uint64{},
 	}
 	n.Process = w.newProcess(fmt.Sprintf("n%d", machine), Etcd<<(1+machine), n.step)
 	n.memory = held.NewMemory(w.Memory)
 	n.Owner = owner.New(owner.Config{
 		Cluster: "sim", Shards: w.Shards, Memory: n.memory, Seed: w.Rand.Uint64(),
-		Slice: w.Slice, IdleLimit: w.IdleLimit, Bounds: w.Bounds, Between: n.between, Stir: n.stir, Send: n.sendBatch,
+		Slice: w.Slice, IdleLimit: w.IdleLimit, MarkKept: w.MarkKept, Bounds: w.Bounds, Between: n.between, Stir: n.stir, Send: n.sendBatch,
 	})
 	n.readSettings()
 	w.Nodes[machine], w.started = n, append(w.started, n)

@@ -14,6 +14,8 @@ type helm struct {
 	writing *owner.Record
 	opened  owner.Record // under which the shard was last opened
 	worn    uint64       // an epoch that is to end
+
+	askedToSave, saved int64 // revisions of the record
 }
 
 // rewriteAfter is how long a node waits for etcd's answer to a write.
@@ -37,7 +39,8 @@ func (n *Node) steer(shard int) {
 	}
 	h.steered = n.placement.shards[shard]
 	var order owner.Order
-	n.inSlices(shard, func() { order = n.Owner.Steer(shard, in.id, h.steered.Record, n.Clock()) }, func() { n.obey(shard, order) })
+	self := n.self(shard, h.steered)
+	n.inSlices(shard, func() { order = n.Owner.Steer(shard, self, h.steered.Record, n.Clock()) }, func() { n.obey(shard, order) })
 }
 
 func (n *Node) obey(shard int, order owner.Order) {
@@ -61,18 +64,22 @@ func (n *Node) obey(shard int, order owner.Order) {
 		n.grantee.Claim(shard, s.Epoch, order.Lease == owner.Inherited)
 		n.After(0, func() { n.open(shard) })
 	}
+	if order.Save > h.askedToSave {
+		h.askedToSave = order.Save
+		n.awaitSave(shard, order.Save)
+	}
 	if order.Write != nil && (h.writing == nil || *h.writing != *order.Write) {
 		n.write(shard, order)
 	}
 }
 
 func (n *Node) write(shard int, order owner.Order) {
-	w, h := n.world, &n.shards[shard]
+	w, h, in := n.world, &n.shards[shard], n.incarnation
 	if h.writing = order.Write; order.Why != "" {
 		w.Logf("%s says of shard %d: %s", n.Name, shard, order.Why)
 	}
 	w.etcd.request(n, func() func() {
-		w.etcd.swap(n, shard, *order.Write)
+		w.etcd.swap(in, shard, *order.Write)
 		return func() {}
 	})
 	n.After(rewriteAfter, func() {
@@ -105,7 +112,7 @@ func (n *Node) drop(shard int) {
 		finish()
 	}
 	n.touch(shard)
-	n.Owner.Drop(shard, n.Clock())
+	n.Owner.Seal(shard, n.Clock())
 	n.grantee.Forget(shard)
 	n.epochs[shard], n.shards[shard] = 0, helm{}
 }

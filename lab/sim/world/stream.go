@@ -50,6 +50,7 @@ func (st *stream) takeBatch(b []byte) {
 		return
 	}
 	must(0, batch.UnmarshalVTUnsafe(b))
+	n.latestStream[st.shard] = max(n.latestStream[st.shard], batch.Stream)
 	var ack *wire.Ack
 	answer := func(a *wire.Ack) {
 		ack = a

@@ -40,7 +40,7 @@ type Config struct {
 	Bounds          locktable.Bounds
 	Trace           io.Writer // nil for none
 
-	IdleLimit time.Duration // as in owner.Config
+	IdleLimit, MarkKept time.Duration // as in owner.Config
 }
 
 // An Observer is shown all that happens. Its methods must not call an owner or a holder, other than to read.

@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"rowlock/lab/sim/world"
+)
+
+// harmHolders does to a shard what only its mark makes up for.
+func (r *run) harmHolders(shard int) {
+	first := r.views[shard].node
+	second, _ := first.Standby(shard)
+	if second == nil {
+		second = oneOf(r.Rand, r.Nodes...)
+	}
+	if r.OneIn(2) {
+		first, second = second, first
+	}
+	soon := func(f func()) { r.After(r.Between(0, oneOf(r.Rand, 0, 20*ms, 700*ms, 2500*ms)), f) }
+	if r.OneIn(3) {
+		r.StallStreams(shard, r.faultLength())
+	}
+	switch r.Rand.IntN(8) {
+	case 0, 1, 2, 3:
+		r.outlive(first)
+		soon(func() { r.outlive(second) })
+	case 4:
+		r.Recover(r.OneIn(2))
+		soon(func() { r.outlive(first) })
+	case 5, 6: // the new raft group may begin with an earlier mark
+		r.StallKeepers(r.faultLength())
+		oneOf(r.Rand, r.ReplaceStandby, r.loseUnanswered, func(int) { r.MoveAtOnce(0, shard, oneOf(r.Rand, r.Nodes...), r.harmMove) }, func(int) {})(shard)
+		soon(func() {
+			if r.Recover(r.OneIn(2)); r.OneIn(2) {
+				r.outlive(first)
+			}
+		})
+	default:
+		r.StopAll(r.OneIn(2), r.faultLength())
+	}
+}
+
+// outlive keeps n away until it has been replaced. Its process mostly goes on.
+func (r *run) outlive(n *world.Node) {
+	switch d := r.Between(700*ms, 3*time.Second); r.Rand.IntN(4) {
+	case 0:
+		r.Restart(n, r.OneIn(2), d)
+	case 1:
+		r.Pause(&n.Process, d)
+	default:
+		r.Partition(n.Host, oneOf(r.Rand, ^n.Host, world.Etcd), d)
+	}
+}
+
+// ambushHolders follows each step of a shard's owner. It strikes while a transaction there has called Prepare.
+func (r *run) ambushHolders(shard int) {
+	hasName := func(b branch) bool { return b.txn.stage != unprepared }
+	if r.holderAmbushes > 0 && r.Now < r.length+5*time.Second && slices.ContainsFunc(r.views[shard].branches, hasName) && r.OneIn(r.moveOdds/2) {
+		r.holderAmbushes--
+		r.After(r.Between(0, 2*r.Latency), func() { r.harmHolders(shard) })
+	}
+}
+
+// claimWithin is time to learn that an incarnation has ended, to join again, and to write a record.
+const claimWithin = 1500 * ms
+
+// auditLostShards requires a claim of each holder that is well. Only where none is left does it play the operator.
+func (r *run) auditLostShards() {
+	for shard := range r.views {
+		if !r.Lost(shard) {
+			continue
+		}
+		claimants := r.Claimants(shard)
+		if len(claimants) == 0 && r.OneIn(10) {
+			r.giveUp(shard)
+		}
+		for _, n := range claimants {
+			hinders := func(f *world.Fault) bool { return f.Kind != world.Unowned && felt(f, r.Now, n.Host|world.Etcd) }
+			if !slices.ContainsFunc(r.Faults, hinders) && r.lasts(Claimed, [2]any{n, shard}, claimWithin) {
+				r.fail(Claimed, "%s does not claim shard %d", n.Name, shard)
+			}
+		}
+	}
+}
+
+func (r *run) giveUp(shard int) {
+	for _, b := range r.views[shard].branches {
+		b.txn.givenUp = true
+	}
+	r.counts.GivenUp++
+	r.Unmark(shard)
+}
+
+// mayComeBack reports whether a shard that a holder claims may have a branch of t, though the owner before had none.
+// Only one holder need have a Prepare, a Release or a kill that has not been answered. Whatever was answered is judged by other promises.
+func (t *txn) mayComeBack() bool { return t.stage != unprepared && !t.released }
