@@ -47,6 +47,7 @@ func (n *node) stats() api.Stats {
 		s.Memory, s.PeakMemory, s.Txns, s.Waiters, s.Clients = from.Memory, from.PeakMemory, from.Txns, from.Waiters, from.Clients
 		s.Calls, s.Waits, s.GapWaits, s.Deadlocks = from.Calls, from.Waits, from.GapWaits, from.Deadlocks
 		s.Probes, s.Refused, s.Reaped = from.Probes, from.Refused, from.Reaped
+		s.Sealed = from.Sealed
 		s.Outside, s.Yields, s.RequestTimes = from.Outside, from.Yields, a.Server.RequestTimes()
 		jams := a.Server.Jams()
 		for _, j := range jams[:min(len(jams), api.MaxJams)] {

@@ -92,6 +92,15 @@ func (r *run) giveUp(shard int) {
 	r.Unmark(shard)
 }
 
+// mayAwaitMark is rule 27.3. It reports whether t has called Prepare, and a shard may lately have lacked a standby, or the keepers' word.
+func (r *run) mayAwaitMark(t *txn) bool {
+	since := r.Now - slow(victimGrace)
+	if r.Memory < ampleMemory { // no node may have room for a copy
+		since -= slow(longestDoubt / 2)
+	}
+	return t.stage != unprepared && r.disturbed(since, r.nodeHosts()|world.Etcd)
+}
+
 // mayComeBack reports whether a shard that a holder claims may have a branch of t, though the owner before had none.
 // Only one holder need have a Prepare, a Release or a kill that has not been answered. Whatever was answered is judged by other promises.
 func (t *txn) mayComeBack() bool { return t.stage != unprepared && !t.released }

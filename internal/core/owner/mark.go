@@ -11,7 +11,8 @@ import (
 // A Mark in a shard's record says that the shard may have prepared branches. It names two holders by their addresses,
 // and outlives their incarnations and the raft group. This file has the owner's rules, and seal.go those of a holder.
 //
-//  1. An owner marks its shard once that has a prepared branch. The holders are itself and its standby, or itself if it is alone.
+//  1. An owner marks its shard once that has a prepared branch. The holders are itself and its standby.
+//     It is the only holder if it has all the shards, or has found no standby for long: every other node may be full of prepared locks.
 //  2. The write that names a standby, or ends a move, also makes the new pair the holders. A failover keeps the mark.
 //  3. The shard is settled while the keepers have saved the mark, and it names the present pair. Only then is anything answered about
 //     a prepared branch, or are its keys freed. That includes a RELEASE that finds no such branch, since a former holder may have one.
@@ -31,9 +32,10 @@ func (m Mark) IsSet() bool { return m.Stream != 0 }
 
 // A marking is what a node remembers of a shard's mark.
 type marking struct {
-	since        int64 // the revision at which it first saw the mark as that is now, or saw it gone
-	clearing     bool  // it has asked for the present record to be replaced by one without the mark
-	lastPrepared clock.Time
+	since        int64         // the revision at which it first saw the mark as that is now, or saw it gone
+	clearing     bool          // it has asked for the present record to be replaced by one without the mark
+	lastPrepared clock.Time    // when the shard was last seen with a prepared branch, or was opened
+	lastPaired   clock.Time    // when it lost its standby, or was opened
 	releases     []owedRelease // that wait for the shard to be settled, and have no branch to be a debt of
 }
 
@@ -45,6 +47,8 @@ type owedRelease struct {
 const (
 	// defaultMarkKept spares a shard that prepares now and then a write and a save each time.
 	defaultMarkKept = 10 * time.Minute
+	// pairWithin outlasts several candidates, and leaves an Attach that has waited for them time to succeed.
+	pairWithin = wire.LongestDoubt / 2
 	// mostOwedReleases take 256 KiB. They are few as a rule, since a client releases only where it has asked for something.
 	mostOwedReleases = 1 << 14
 )
@@ -56,6 +60,9 @@ func (s *shard) followMark(r Record) {
 	}
 	if r.Revision != s.record.Revision {
 		s.marking.clearing = false
+	}
+	if s.record.Standby != "" {
+		s.marking.lastPaired = s.now
 	}
 }
 
@@ -96,7 +103,7 @@ func (s *shard) steerMark(w *Record) {
 	case !w.Mark.IsSet() && len(s.names) == 0:
 	case w.Standby != "":
 		w.Mark = Mark{Stream: w.Stream}
-	case !w.Mark.Alone && s.isAlone():
+	case !w.Mark.Alone && (s.isAlone() || s.isLeftUnpaired()):
 		w.Mark = Mark{Stream: handedStream(s.epoch), Alone: true}
 	}
 	if len(s.names) > 0 || len(s.marking.releases) > 0 { // the record, or its being saved, may have settled the shard
@@ -110,7 +117,16 @@ func (s *shard) mayClearMark() bool {
 	return s.record.Mark.IsSet() && len(s.names) == 0 && isUnused
 }
 
-// watchMark has the shard tended by the time that its mark may be cleared.
+// lacksHolder reports whether the mark names a second holder, though the shard has no standby.
+func (s *shard) lacksHolder() bool {
+	return s.record.Mark.IsSet() && !s.record.Mark.Alone && s.record.Standby == ""
+}
+
+func (s *shard) isLeftUnpaired() bool {
+	return s.lacksHolder() && s.now.Sub(s.marking.lastPaired) >= pairWithin
+}
+
+// watchMark has the shard tended by the time that its mark is to change.
 func (s *shard) watchMark() {
 	if len(s.names) > 0 {
 		s.marking.lastPrepared = s.now
@@ -118,11 +134,14 @@ func (s *shard) watchMark() {
 	if s.record.Mark.IsSet() && !s.mayClearMark() {
 		s.tendBy(s.marking.lastPrepared.Add(s.o.config.MarkKept))
 	}
+	if s.lacksHolder() && !s.isLeftUnpaired() {
+		s.tendBy(s.marking.lastPaired.Add(pairWithin))
+	}
 }
 
 // tendMark does a slice of the work of a shard that is being served.
 func (s *shard) tendMark() {
-	if s.watchMark(); s.mayClearMark() && !s.marking.clearing {
+	if s.watchMark(); s.mayClearMark() || s.isLeftUnpaired() {
 		s.stir()
 	}
 	m := &s.marking

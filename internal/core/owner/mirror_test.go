@@ -212,7 +212,7 @@ func TestAFullStandbyHoldsUpNobodyEvenWithoutEtcd(t *testing.T) {
 func TestAPrepareIsNotConfirmedByAStandbyThatHasNoRoomForIt(t *testing.T) {
 	memory := held.NewMemory(256 << 10)
 	s := newSite(t, Config{Shards: 2}, Config{Shards: 2, Memory: memory})
-	s.nodes[0].Drop(1, s.nodes[0].now) // or it would expect no standby
+	s.nodes[0].Seal(1, s.nodes[0].now) // or it would expect no standby
 	s.name(s.nodes[1])
 	p := s.nodes[0].connect(1)
 	s.ok(p, lockOf(1, 1, span(0, 1000)...))

@@ -57,6 +57,16 @@ func (d *bed) freeOf(tables []int) (free int) {
 	return free
 }
 
+// unmarkLost is the operator's word, without the closure that keeps rivals out.
+func (d *bed) unmarkLost() {
+	for shard := range d.Shards {
+		if d.Lost(shard) {
+			d.Unmark(shard)
+		}
+	}
+	d.run(3 * time.Second)
+}
+
 func newBedWithStandbys() *bed {
 	d := newBed(1, time.Millisecond)
 	d.nameStandbys()
@@ -138,7 +148,10 @@ func TestAttachTellsOfALostShardAndFreesTheRest(t *testing.T) {
 			d.Crash(&d.prepared(d.Clients[0], "x", tables...).client.Process, false)
 			d.Crash(&d.etcd.incarnations[d.etcd.shards[lost].Standby].node.Process, true)
 			d.Crash(&d.etcd.shards[lost].owner.node.Process, true)
-			d.run(5 * time.Second)
+			if d.run(5 * time.Second); !d.Lost(lost) {
+				t.Fatal("the shard has an owner")
+			}
+			d.unmarkLost()
 			if err := d.outcomeOf(d.begin(d.Clients[1]).attach, "x"); !errors.Is(err, holder.ErrAborted) {
 				t.Fatalf("got %v", err)
 			}
