@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -151,33 +150,6 @@ func TestABadPrepareOrAttachChangesNothing(t *testing.T) {
 	}
 	lock(t, txn, table, rowlock.Exclusive, 2)
 	release(t, holder, txn)
-}
-
-func TestWhatIsLeftOfAPreparedTransactionThatHasLostAShardIsCleared(t *testing.T) {
-	t.Parallel()
-	cluster := localtest.Start(t, local.Config{Nodes: 5, Shards: 5})
-	first, second := dial(t, cluster), dial(t, cluster)
-	lost := nodesOf(t, cluster, 0)
-	kept := rowlock.Table(1)
-	for slices.Contains(lost, nodesOf(t, cluster, kept)[0]) {
-		kept++
-	}
-	whole := "w"
-	for wire.Home(whole, 5) != int(kept) {
-		whole += "w"
-	}
-	prepare(t, first, "broken", 0, kept)
-	prepare(t, first, whole, kept+5)
-	first.Close()
-	if err := errors.Join(cluster.Signal(lost[1], os.Kill), cluster.Kill(lost[0])); err != nil { // Kill waits, perhaps past a failover
-		t.Fatal(err)
-	}
-	if _, err := second.Begin(rowlock.WithLockTimeout(time.Minute)).Lock(t.Context(), kept, rowlock.Exclusive, rowlock.Int(1)); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := second.Attach(soon(t), whole); err != nil {
-		t.Errorf("the one that has lost nothing: %v", err)
-	}
 }
 
 // It runs by itself, since under the race detector some of its client's steps take a third of a lease.

@@ -102,6 +102,14 @@ groups:
         annotations:
           summary: '{{ $value }} shards have no standby, so the loss of their owner would abort their settlements. Run "rowlock status".'
 
+      - alert: RowlockShardsLost
+        # A holder that comes back claims its shards within seconds. A node that is cut off may have an old map.
+        expr: max(rowlock_lost_shards and on (instance) rowlock_quorum == 1) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $value }} shards have no owner, because no node in reach has their prepared locks. "rowlock status" names their holders. If those have restarted, run "rowlock close", the recovery of each database, and "rowlock reopen NAME".'
+
       - alert: RowlockClusterClosed
         # A recovery that runs by itself takes seconds.
         expr: max(rowlock_cluster_closed) == 1

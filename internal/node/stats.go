@@ -125,7 +125,7 @@ func (n *node) metrics() metrics.Node {
 	if in := n.incarnation(); in != nil {
 		m, _ := in.View.Map()
 		out.Shards, out.Owned, out.Coordinators = len(m.Shards), len(m.Owned(in.ID)), len(m.Coordinators.Nodes)
-		out.HighestEpoch, out.Standbys = m.HighestEpoch(), map[int]string{}
+		out.HighestEpoch, out.Lost, out.Standbys = m.HighestEpoch(), len(m.Lost()), map[int]string{}
 		for _, shard := range m.Owned(in.ID) {
 			out.Standbys[shard] = m.Shards[shard].Standby.Name
 		}

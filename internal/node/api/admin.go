@@ -29,6 +29,8 @@ type Status struct {
 	Moving  int `json:"moving"`
 	// WithoutStandby lists the shards that have none. If such a shard's owner is lost, so are its mirrored transactions.
 	WithoutStandby []int `json:"without_standby"`
+	// Lost lists the shards that may have prepared locks, and have lost both their owner and their standby. Nobody serves them.
+	Lost []LostShard `json:"lost,omitempty"`
 	// LowestFence is no higher than any fence that a shard grants from now on. It is 0 until all have been placed.
 	LowestFence int64 `json:"lowest_fence,string"`
 
@@ -38,6 +40,12 @@ type Status struct {
 	Defaults     record.Settings     `json:"defaults"`
 	Nodes        []NodeStatus        `json:"nodes"`
 	Unanswered   []string            `json:"unanswered"` // names of nodes
+}
+
+// A LostShard serves again once one of its holders can be reached, unless both have stopped since. Then it needs a database's recovery.
+type LostShard struct {
+	Shard   int      `json:"shard"`
+	Holders []string `json:"holders"` // their names, or else their addresses
 }
 
 // MayHaveStandbys reports whether more than one node takes shards.

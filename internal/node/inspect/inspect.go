@@ -151,7 +151,7 @@ func (in *Inspector) askOwners(ctx context.Context, scope api.Query, parts api.P
 func (in *Inspector) ownersOfMoved(ctx context.Context, old *placement.Map, matters func(shard int) bool) (names []string) {
 	m, _, _ := in.readCluster(ctx, membersQuorumWithin) // if etcd is slow, the node's own view will do
 	for shard, s := range old.Shards {
-		if m != nil && matters(shard) && s.Epoch > 0 && m.Shards[shard].Epoch != s.Epoch {
+		if m != nil && matters(shard) && s.Owner.ID != "" && m.Shards[shard].Epoch != s.Epoch {
 			names = union(names, []string{s.Owner.Name})
 		}
 	}

@@ -26,6 +26,9 @@ func (in *Inspector) Prepared(ctx context.Context, q api.Query) (api.Prepared, e
 	answers, from, unanswered := askAll(ctx, in.config.Log, nodes, reportWithin, func(ctx context.Context, addr string) (api.Prepared, error) {
 		return in.config.Peers.PreparedHere(ctx, addr, q)
 	})
+	if len(m.Lost()) > 0 {
+		unanswered = append(unanswered, "the holders of the shards that have no owner")
+	}
 	sums, more, coverage := preparedSums{}, false, api.Coverage{Unanswered: unanswered, Unfinished: []string{}}
 	for i, answer := range answers {
 		for _, txn := range answer.Txns {

@@ -45,6 +45,7 @@ func (in *Inspector) status(ctx context.Context, addStats func(context.Context, 
 	s := api.Status{Cluster: disk.Cluster.ID, From: in.config.Self.Name, Quorum: err == nil, Shards: len(m.Shards),
 		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Seating: m.Seating, Keepers: m.Keepers, Nodes: in.listNodes(m, memberList), Jams: []api.Jam{}}
 	s.LowestFence, s.Closed = lowestFence(m), m.Closure.Closed
+	s.Lost = lostShards(m, s.Nodes)
 	addStats(ctx, &s)
 	problems := judge(&s, m, memberList)
 	if err != nil {
@@ -52,7 +53,7 @@ func (in *Inspector) status(ctx context.Context, addStats func(context.Context, 
 	} else if err := <-refusal; err != nil {
 		problems = append([]string{err.Error()}, problems...)
 	}
-	lost := len(m.Lost())
+	lost := len(s.Lost)
 	s.Risk, s.AwaitsRecovery = risk(s), s.Quorum && (s.Closed || lost > 0) && s.Serving+lost == s.Shards
 	s.Ready, s.Problem = len(problems) == 0, strings.Join(problems, "; ")
 	return s
@@ -111,7 +112,7 @@ func (in *Inspector) listNodes(m *placement.Map, memberList placement.MemberList
 	}
 	add(in.config.Self)
 	for i, shard := range m.Shards {
-		if shard.Epoch > 0 {
+		if shard.Owner.ID != "" {
 			s := add(record.Node{Name: shard.Owner.Name, Addr: shard.Owner.Addr})
 			s.Shards = append(s.Shards, i)
 		}
@@ -186,6 +187,7 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	}
 	note(s.Closed, "the cluster is closed until its databases have recovered their prepared transactions: %s", api.HowToRecover)
 	note(s.Serving < s.Shards, "%d of %d shards serve", s.Serving, s.Shards)
+	note(len(s.Lost) > 0, "%s", explainLost(s.Lost))
 	note(lostForGood >= 0, "shard %d: %v", lostForGood, record.ErrOutOfEpochs)
 	note(s.Moving > 0, "%d shards are moving", s.Moving)
 	note(copying > 0, "%d shards are getting a standby", copying)
@@ -211,7 +213,7 @@ func countShards(s *api.Status, m *placement.Map) (copying, silent int) {
 		if shard.Silent {
 			silent++
 		}
-		if shard.Standby.ID == "" {
+		if shard.Standby.ID == "" && !shard.Lost() {
 			s.WithoutStandby = append(s.WithoutStandby, i)
 			if shard.Candidate.ID != "" {
 				copying++

@@ -53,6 +53,7 @@ var (
 	coordinators                      = describe("coordinators", "The coordinators that the cluster should have; 0 with an external etcd.")
 	leaseLeftSeconds                  = describe("lease_left_seconds", "What is left of the node's lease. At 0 it grants nothing.")
 	clusterShards                     = describe("cluster_shards", "The shards of the whole cluster.")
+	lostShards                        = describe("lost_shards", "The cluster's shards that have no owner, because no node in reach has their prepared locks.")
 	epochsLeft                        = describe("epochs_left", "How many more times the shard with the highest epoch can get a new owner.")
 	ownedShards                       = describe("owned_shards", "The shards that this node should serve.")
 	lockMemoryLimitBytes              = describe("lock_memory_limit_bytes", "The most memory that the node spends on locks.")

@@ -40,6 +40,7 @@ type Node struct {
 	LeaseLeft     time.Duration
 	Shards, Owned int            // in the cluster, and of those this node's
 	Standbys      map[int]string // by each shard of this node's: its standby's name, or nothing
+	Lost          int            // in the cluster
 	Zone          string
 	Moves         uint64
 	Trunks        int64     // on which it relays
@@ -119,6 +120,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.gauge(coordinators, float64(n.Coordinators))
 	out.gauge(leaseLeftSeconds, n.LeaseLeft.Seconds())
 	out.gauge(clusterShards, float64(n.Shards))
+	out.gauge(lostShards, float64(n.Lost))
 	out.gauge(epochsLeft, float64(wire.MaxEpoch-n.HighestEpoch))
 	out.gauge(ownedShards, float64(n.Owned))
 	out.gauge(lockMemoryLimitBytes, float64(n.LockMemory))

@@ -64,7 +64,6 @@ func (d *bed) unmarkLost() {
 			d.Unmark(shard)
 		}
 	}
-	d.run(3 * time.Second)
 }
 
 func newBedWithStandbys() *bed {
@@ -152,6 +151,7 @@ func TestAttachTellsOfALostShardAndFreesTheRest(t *testing.T) {
 				t.Fatal("the shard has an owner")
 			}
 			d.unmarkLost()
+			d.run(3 * time.Second)
 			if err := d.outcomeOf(d.begin(d.Clients[1]).attach, "x"); !errors.Is(err, holder.ErrAborted) {
 				t.Fatalf("got %v", err)
 			}
@@ -440,6 +440,7 @@ func TestAReleaseThatWasCalledUnderTrustSucceedsHoweverLateItStarts(t *testing.T
 			d.Crash(&d.etcd.incarnations[lost.Standby].node.Process, false)
 			for d.Crash(&lost.owner.node.Process, false); a.Cause() == nil; {
 				d.Step()
+				d.unmarkLost()
 			}
 			d.run(late)
 			_, outcome := a.launch(func(c *holder.Call) error {

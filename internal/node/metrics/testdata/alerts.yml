@@ -82,6 +82,19 @@ tests:
         eval_time: 16m
         exp_samples: [{labels: 'ALERTS{alertname="RowlockOwnerUnreachable",alertstate="firing",severity="page"}', value: 1}]
 
+  - name: a shard is lost, as a node that has a quorum sees it
+    interval: 1m
+    input_series:
+      - {series: 'rowlock_quorum{instance="a"}', values: 1x10}
+      - {series: 'rowlock_quorum{instance="b"}', values: 0x10}
+      - {series: 'rowlock_lost_shards{instance="a"}', values: 0x5 2x5}
+      - {series: 'rowlock_lost_shards{instance="b"}', values: 3x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="RowlockShardsLost"}', eval_time: 5m, exp_samples: []}
+      - expr: ALERTS{alertname="RowlockShardsLost"}
+        eval_time: 8m
+        exp_samples: [{labels: 'ALERTS{alertname="RowlockShardsLost",alertstate="firing",severity="page"}', value: 1}]
+
   - name: a node that is alone needs no standby, and one of two does
     interval: 1m
     input_series:
