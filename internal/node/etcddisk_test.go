@@ -1,21 +1,18 @@
 package node_test
 
 import (
-	"context"
-	"io"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
 	"rowlock/internal/cluster/etcdtest"
-	"rowlock/internal/cluster/store"
 	"rowlock/lab/local"
 )
 
@@ -41,28 +38,22 @@ func (c cluster) flipInEtcd(i int, pattern string, bits byte) {
 	}
 }
 
-// databaseOf returns the pages of a member's database, wherever it keeps them.
-func (c cluster) databaseOf(member *store.Store) []byte {
-	c.Helper()
-	pages, err := store.Hedge(c.Context(), member, func(ctx context.Context, conn *grpc.ClientConn) (pages []byte, _ error) {
-		stream, err := pb.NewMaintenanceClient(conn).Snapshot(ctx, &pb.SnapshotRequest{})
-		for err == nil {
-			var part *pb.SnapshotResponse
-			if part, err = stream.Recv(); err == io.EOF {
-				return pages, nil
-			}
-			pages = append(pages, part.GetBlob()...)
+// databaseOf returns the pages of a coordinator's database, wherever it keeps them.
+func (c cluster) databaseOf(i int) (pages []byte) {
+	open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", c.Nodes()[i].PID))
+	for _, fd := range open {
+		if path, _ := os.Readlink(fd); strings.Contains(path, "rowlock-etcd") || strings.HasSuffix(path, "/snap/db") {
+			data, _ := os.ReadFile(fd) // the caller tries again
+			pages = append(pages, data...)
 		}
-		return nil, err
-	})
-	c.must(err)
+	}
 	return pages
 }
 
 // Each member judges a conditional write by its own copy of a record, so one that differs parts from the others for good.
 func TestNoMemberOfEtcdAnswersFromARecordWhoseHeaderIsDamaged(t *testing.T) {
 	if runtime.GOOS != "linux" {
-		t.Skip("only Linux keeps the database in memory: see docs/known-issues.md")
+		t.Skip("it finds a process's files in /proc")
 	}
 	const key = "/rowlock/map/tables/7"
 	for field, flip := range map[string]struct {
@@ -79,7 +70,7 @@ func TestNoMemberOfEtcdAnswersFromARecordWhoseHeaderIsDamaged(t *testing.T) {
 			before, err := member.Do(t.Context(), clientv3.OpGet(key))
 			c.must(err)
 			pattern := "(?s)" + key + flip.header
-			c.eventually("the database has the record", func() bool { return regexp.MustCompile(pattern).Match(c.databaseOf(member)) })
+			c.eventually("the database has the record", func() bool { return regexp.MustCompile(pattern).Match(c.databaseOf(1)) })
 			c.flipInEtcd(1, pattern, flip.bit)
 			c.setBudget("8", 80) // etcd answers from its memory for the latest write
 			after, err := member.Do(t.Context(), clientv3.OpGet(key))

@@ -89,7 +89,7 @@ func failHoldingLocks(t *testing.T, m *member, fail func(*zap.Logger, string, ..
 	tx.UnsafePut(schema.Meta, []byte("pending"), nil)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	_, _ = store.KV(connect(t, m)).Put(ctx, "key", "") // it is stuck in this one
+	_, _ = store.KV(connect(t, m)).Txn(ctx).Then(clientv3.OpPut("key", "")).Commit() // it is stuck in this one
 	go fail(m.Server.Logger(), "a write has failed, as the test wants")
 	<-m.failed
 }
@@ -190,7 +190,7 @@ func TestAMemberWhoseWritesHangDoesNotCountAsAVoter(t *testing.T) {
 	tx.LockOutsideApply()
 	mend := sync.OnceFunc(tx.Unlock)
 	defer mend()
-	_, err := store.KV(connect(t, rigs[0].member.Load())).Put(t.Context(), "key", "")
+	_, err := store.KV(connect(t, rigs[0].member.Load())).Txn(t.Context()).Then(clientv3.OpPut("key", "")).Commit()
 	must(t, err)
 	stepUntil(t, "it says that it has no vote", func() bool { return !r.Votes() && !r.Report().Serves() })
 	mend()

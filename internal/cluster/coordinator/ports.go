@@ -31,7 +31,7 @@ func openPorts(s *etcdserver.EtcdServer, db *database) ports {
 	guard := &stopGuard{server: s}
 	p := ports{
 		guard: guard,
-		clients: v3rpc.Server(s, nil, guard.intercept,
+		clients: v3rpc.Server(s, nil, guard.intercept, grpc.InTapHandle(admitCall),
 			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}),
 			grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(1<<20), // or every request costs a ping
 			grpc.WaitForHandlers(true)),

@@ -11,6 +11,9 @@ import (
 	"google.golang.org/grpc"
 )
 
+// UserAgent tells a node's calls from those of etcdctl, which may not change the members of the coordinators' etcd.
+const UserAgent = "rowlock"
+
 // A Member is one of etcd's own.
 type Member struct {
 	ID      uint64
