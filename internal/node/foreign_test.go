@@ -13,8 +13,10 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"rowlock"
+	"rowlock/internal/cluster/store"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
@@ -333,7 +335,7 @@ func TestACoordinatorRejoinsThoughAnotherClusterHasTheAddressOfOneOfTheLastThree
 	c.awaitVotes(everyNode(5)...)
 	order := everyNode(5)
 	slices.SortFunc(order, func(a, b int) int { return strings.Compare(c.Nodes()[a].Listen.Peer, c.Nodes()[b].Listen.Peer) })
-	etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{c.Nodes()[order[4]].Listen.Etcd}})
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: []string{c.Nodes()[order[4]].Listen.Etcd}, DialOptions: []grpc.DialOption{grpc.WithUserAgent(store.UserAgent)}})
 	c.must(err)
 	defer etcd.Close()
 	members, err := etcd.MemberList(t.Context())
@@ -358,4 +360,13 @@ func TestACoordinatorRejoinsThoughAnotherClusterHasTheAddressOfOneOfTheLastThree
 	if h, _ := c.admin.Hello(t.Context(), c.addr(order[1]), api.Greeting{}); !h.Serves() {
 		t.Errorf("15 s after its start it does not vote: %s", h.Waiting)
 	}
+}
+
+// The single node's folder would not know of the other, so an old copy of it could start alone, and lose what both had saved.
+func TestNoNodeJoinsASingleNode(t *testing.T) {
+	t.Parallel()
+	c := cluster{TB: t}
+	single, other := c.newProcess().run("--single"), c.newProcess()
+	id := single.awaitReady(1).Cluster
+	localtest.WantMistake(t, "node --cluster "+id+" --join "+single.addr+" --listen "+other.addr+" --dir "+other.dir, "no other may join it")
 }

@@ -1,6 +1,6 @@
 # Some old folders name too few keepers, and start alone
 
-Ids: none (found later). State: open in part.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -36,6 +36,9 @@ An operator who gives it while a good folder is away loses what only that has. N
 
 Both cases were run again, once each, with copies that e3ee674e's binary wrote. de84848f lost the setting and lowered the fence in both. With the fix both waited, and kept both once the other nodes had started. So did copies from c4073806 and de84848f.
 
-**Still open: `--single`.** A model-run test joined a second node to one that ran with `--single`, by giving it the whole id. After an upgrade from e3ee674e, the first one's old copy started alone, lost a setting, and lowered the fence.
+**`--single`.** A model-run test joined a second node to one that ran with `--single`, by giving it the whole id. After an upgrade from e3ee674e, the first one's old copy started alone, lost a setting, and lowered the fence.
 Treating `--single` like any other only keeper was tried, and that copy then waited. But so did every upgrade of a `--single` node, and a program that embeds one has nobody to give the command.
-That would stop programs that follow the documents, for a use that none of them describes, so it was not kept. `TestAnEarlierReleasesSingleNodeAllowsForASecond` is marked.
+That would stop programs that follow the documents, for a use that none of them describes, so it was not kept.
+
+The setup is refused instead. A `--single` node's cluster has no name, and no other node starts for such an id, whatever is in its folder. So no other folder can have a later record than the single node's.
+Whoever had joined nodes in that way moves to a named cluster by a backup. `TestNoNodeJoinsASingleNode` in `internal/node` fails without the refusal, and replaces a marked test that asked for the wait.

@@ -20,7 +20,7 @@ import (
 )
 
 // Keepers returns c with keepers, if it has none. A change was saved by a majority of the coordinators, so those are the keepers.
-// It marks them as partial if c cannot name all that a full start should wait for. single says that the cluster is of one node.
+// It marks them as partial if c cannot name all that a full start should wait for. single says that no other node can join the cluster.
 func Keepers(c record.Checkpoint, single bool) record.Checkpoint {
 	if list := c.Coordinators; len(c.Keepers.Nodes) == 0 {
 		if c.Keepers = record.FirstKeepers(list.Before()); list.Moving() {
