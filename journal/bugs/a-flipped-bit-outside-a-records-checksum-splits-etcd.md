@@ -1,6 +1,6 @@
 # A flipped bit outside a record's checksum splits etcd
 
-Ids: none (found later). State: fixed on Linux, and open on macOS.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run check from outside.
 
@@ -25,4 +25,8 @@ Two other ways were not built. A link to a file in memory would not last, since 
 **Test.** `TestNoMemberOfEtcdAnswersFromARecordWhoseHeaderIsDamaged` in `internal/node` has both flips. `TestAMemberUsesNoSnapshotThatItsDiskHasDamaged` and
 `TestAMemberThatStartsAgainKeepsItsDatabaseAndOneThatStopsFreesIt` are in `internal/cluster/coordinator`. All three fail without the fix.
 
-**Still open.** macOS has no such files, and a sandbox may forbid them. The database is then on the disk as before, and the node logs that. Nothing was tried for macOS, and it has no marked test, since no machine with it was at hand.
+**Where there are no such files.** The database used to stay on the disk there. A Linux node that is forbidden `memfd_create` now refuses to start, unless it can never be a coordinator.
+To refuse on macOS would have ended `rowlock up` and `--single` there, and its shared memory cannot be written with `pwrite`, as bbolt does. So the database is a file without a path, whose pages etcd locks in memory (`mlock`).
+They are written to the disk, and never read from it. If they cannot be locked, the member fails. They are unlocked for an instant when the file grows, and a snapshot is written an instant before it is locked.
+
+`TestNoMemberStartsWhereFilesInMemoryAreForbidden` and `TestAPinnedDatabaseIsLockedInMemoryAndHasNoPath` fail without those changes. The second runs the code for macOS on Linux. It has not been run on macOS, since no such machine was at hand.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -25,7 +26,7 @@ type database struct {
 	dir string // Config.Dir
 
 	mu       sync.Mutex
-	file     *os.File                   // nil if the system has no such files: etcd then uses the one in the folder
+	file     *os.File
 	opened   bool                       // since the member last started
 	received map[[sha256.Size]byte]bool // the checksums of the snapshots that it has been sent
 }
@@ -51,15 +52,46 @@ func init() {
 	}
 }
 
-// prepareDatabase comes before each start of the attempt's member. An error only says why its records will be on the disk.
+// memoryFiles is how this system keeps a file in memory. Only a test changes it.
+var memoryFiles = systemMemoryFiles
+
+// A memoryFileKind makes files that have no path, and so leave nothing behind when the process is killed.
+type memoryFileKind struct {
+	create func(dir string) (*os.File, error)
+	pin    bool // the file has a disk behind it, so etcd must lock its pages in memory: they are then never read from there
+}
+
+// pinnedFiles are for a system that has no files in memory.
+var pinnedFiles = memoryFileKind{pin: true, create: func(dir string) (*os.File, error) {
+	f, err := os.CreateTemp(dir, "rowlock-etcd")
+	if err != nil {
+		return nil, err
+	}
+	return f, os.Remove(f.Name())
+}}
+
+// CheckMemory returns an error if the system forbids this process the files in memory that a member needs.
+func CheckMemory() error {
+	if memoryFiles.pin {
+		return nil // those are ordinary files
+	}
+	f, err := memoryFiles.create("")
+	if err != nil {
+		return fmt.Errorf("a coordinator must keep etcd's database in memory, because a disk could damage it unnoticed: "+
+			"allow that system call, or give this node --scratch, so that it is never a coordinator: %w", err)
+	}
+	return f.Close()
+}
+
+// prepareDatabase comes before each start of the attempt's member.
 func prepareDatabase(dir, attempt string) (_ *database, err error) {
 	path := datadir.ToBackendFileName(filepath.Join(dir, attempt))
-	entry, isRestart := databases.LoadOrStore(path, &database{dir: dir, received: map[[sha256.Size]byte]bool{}})
+	entry, _ := databases.LoadOrStore(path, &database{dir: dir, received: map[[sha256.Size]byte]bool{}})
 	d := entry.(*database)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.opened = false; !isRestart {
-		d.file, err = newMemoryFile()
+	if d.opened = false; d.file == nil {
+		d.file, err = memoryFiles.create(dir)
 	}
 	return d, err
 }
@@ -81,9 +113,6 @@ func (d *database) open(onDisk *os.File) (*os.File, error) {
 	snapshot, readErr := io.ReadAll(onDisk) // not under the lock, since a disk can hang
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.file == nil {
-		return onDisk, nil
-	}
 	go onDisk.Close() // likewise
 	if readErr != nil {
 		return nil, readErr
@@ -108,7 +137,7 @@ func (d *database) replace(snapshot []byte) error {
 	if !d.received[sha256.Sum256(snapshot)] {
 		return errDamagedSnapshot
 	}
-	next, err := newMemoryFile()
+	next, err := memoryFiles.create(d.dir)
 	if err != nil {
 		return err
 	}

@@ -6,12 +6,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// newMemoryFile returns a file that has no path, and so leaves nothing behind when the process is killed.
-func newMemoryFile() (*os.File, error) {
+var systemMemoryFiles = memoryFileKind{create: func(string) (*os.File, error) {
 	const name = "rowlock-etcd"
 	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	return os.NewFile(uintptr(fd), name), nil
-}
+}}

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync/atomic"
 	"testing"
 
@@ -18,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"rowlock/internal/cluster/store"
@@ -100,5 +102,49 @@ func TestAMemberThatStartsAgainKeepsItsDatabaseAndOneThatStopsFreesIt(t *testing
 	r.stop()
 	if _, kept := databases.Load(path); kept || !errors.Is(d.(*database).file.Close(), os.ErrClosed) {
 		t.Error("the database has outlived its attempt")
+	}
+}
+
+func useMemoryFiles(t *testing.T, kind memoryFileKind) {
+	memoryFiles = kind
+	t.Cleanup(func() { memoryFiles = systemMemoryFiles })
+}
+
+func TestNoMemberStartsWhereFilesInMemoryAreForbidden(t *testing.T) {
+	r := voters(t, 1)[0]
+	useMemoryFiles(t, memoryFileKind{create: func(string) (*os.File, error) { return nil, unix.EPERM }})
+	if err := CheckMemory(); !errors.Is(err, unix.EPERM) {
+		t.Errorf("the check gives %v", err)
+	}
+	attempt := newAttempt()
+	m, err := startMember(r.cfg, attempt, map[string][]url.URL{attempt: r.cfg.learnerURLs(attempt)}, "group")
+	if err == nil {
+		m.stop()
+	}
+	if !errors.Is(err, unix.EPERM) {
+		t.Errorf("a member's start gives %v", err)
+	}
+}
+
+// This is what macOS does, on the kernel that is at hand. One of the members has its database from a snapshot.
+func TestAPinnedDatabaseIsLockedInMemoryAndHasNoPath(t *testing.T) {
+	suite.Long(t)
+	room := make([]byte, 128<<20)
+	if err := errors.Join(unix.Mlock(room), unix.Munlock(room)); err != nil {
+		t.Skip("this process may lock too little memory: ", err)
+	}
+	useMemoryFiles(t, pinnedFiles)
+	rigs := votersWithASnapshot(t)
+	rigs[2].stop()
+	untilVoting(t, rigs[2])
+	maps, err := os.ReadFile("/proc/self/smaps")
+	must(t, err)
+	for i, r := range rigs {
+		r.wantSoundValue(t)
+		// A file's first mapping begins with its first page.
+		locked := regexp.MustCompile(` 00000000 .*` + regexp.QuoteMeta(r.cfg.Dir) + `/rowlock-etcd\d+ \(deleted\)\n(?:[^V].*\n)*VmFlags:.* lo `)
+		if !locked.Match(maps) {
+			t.Errorf("member %d has no such database", i)
+		}
 	}
 }

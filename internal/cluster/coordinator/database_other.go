@@ -2,9 +2,4 @@
 
 package coordinator
 
-import (
-	"errors"
-	"os"
-)
-
-func newMemoryFile() (*os.File, error) { return nil, errors.ErrUnsupported }
+var systemMemoryFiles = pinnedFiles
