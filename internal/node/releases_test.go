@@ -59,6 +59,19 @@ func unpack(t *testing.T, name string) release {
 	return r
 }
 
+// fill gives an external etcd the keys that the release had stored in one.
+func (r release) fill(etcd string) {
+	var dump struct{ Kvs []struct{ Key, Value []byte } }
+	_, err := folder.Read(filepath.Join(r.dir, "etcd.json"), &dump)
+	r.must(err)
+	var puts []clientv3.Op
+	for _, kv := range dump.Kvs {
+		puts = append(puts, clientv3.OpPut(string(kv.Key), r.moved.Replace(string(kv.Value))))
+	}
+	_, err = etcdtest.Store(r, etcd).Do(r.Context(), puts...)
+	r.must(err)
+}
+
 func (r release) run(nodes ...int) {
 	for _, i := range nodes {
 		r.nodes[i].run(append(r.flags, "--name", "n"+itoa(i))...)
@@ -115,15 +128,7 @@ func TestWhatAnEarlierReleaseStoredOpens(t *testing.T) {
 		t.Run("3df8beb/"+name, func(t *testing.T) {
 			t.Parallel()
 			r, etcd := unpack(t, "3df8beb-external"), etcdtest.Start(t)
-			var dump struct{ Kvs []struct{ Key, Value []byte } }
-			_, err := folder.Read(filepath.Join(r.dir, "etcd.json"), &dump)
-			r.must(err)
-			var puts []clientv3.Op
-			for _, kv := range dump.Kvs {
-				puts = append(puts, clientv3.OpPut(string(kv.Key), r.moved.Replace(string(kv.Value))))
-			}
-			_, err = etcdtest.Store(t, etcd).Do(t.Context(), puts...)
-			r.must(err)
+			r.fill(etcd)
 			for _, p := range r.nodes {
 				if emptied {
 					p.dir = t.TempDir()
@@ -139,6 +144,18 @@ func TestWhatAnEarlierReleaseStoredOpens(t *testing.T) {
 			r.wantServed(r.fence, all)
 		})
 	}
+}
+
+// The etcd has come back from an old snapshot. To take its cluster over would ignore the backup and --above-fence.
+func TestInitRefusesABackupBesideAnEarlierReleasesKeys(t *testing.T) {
+	t.Parallel()
+	r, etcd := unpack(t, "3df8beb-external"), etcdtest.Start(t)
+	r.fill(etcd)
+	p := r.newProcess()
+	r.command("restore", filepath.Join(r.dir, "backup.json"), "--dir", p.dir, "--no-storage-keeps-fences")
+	p.run("--cluster", "ledger", "--etcd", etcd)
+	r.awaitAnswers(p.addr)
+	localtest.WantMistake(t, "init "+p.addr, "to restore the backup, stop every node")
 }
 
 // n3 had been dropped as a keeper, and that release's folders have no trace of it.

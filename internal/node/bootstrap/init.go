@@ -181,7 +181,10 @@ func (c Commands) initExternal(ctx context.Context, r api.Init, from *record.Bac
 	}
 	first.Cluster.Group, first.Cluster.Floor, first.Cluster.Expect = first.Cluster.ID, first.Epoch, cmp.Or(r.Expect, named)
 	c.Log.Info("founding a cluster in the external etcd", "cluster", first.Cluster.ID, "from_backup", from != nil)
-	if err := placement.FoundExternal(ctx, c.Store, first); errors.Is(err, placement.ErrOccupied) {
+	err = placement.FoundExternal(ctx, c.Store, first)
+	if occupied := errors.Is(err, placement.ErrOccupied); occupied && from != nil {
+		return api.Founded{}, api.Invalid(fmt.Errorf("%w: to restore the backup, stop every node, delete those keys, and begin again", err))
+	} else if occupied {
 		id, err := placement.NameExternal(ctx, c.Store, c.Cluster)
 		return api.Founded{Cluster: id}, api.Invalid(err)
 	} else if err != nil {
