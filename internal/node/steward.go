@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -9,6 +10,7 @@ import (
 	"rowlock/internal/cluster/membership"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/cluster/store"
 )
 
 const (
@@ -46,12 +48,27 @@ func (n *node) steward(in *placement.Incarnation, service *granting.Service) {
 			_ = placement.ChangeCoordinators(write, in.Store(), c.Coordinators, next)
 		} else if next.Version != c.Coordinators.Version {
 			_ = n.supervisor.FinishMove(write, c)
+		} else {
+			renameSeats(write, in.Store(), c, list.Members)
 		}
 		if next := steward.Next(c, list.Members, states, time.Duration(now)); next.Version != c.Keepers.Version {
 			n.log.Info("changing the keepers", "to", record.Addrs(next.Nodes), "finished", !next.Changing())
 			_ = placement.ChangeKeepers(write, in.Store(), c.Keepers, next)
 		}
 		cancel()
+	}
+}
+
+// renameSeats gives the coordinators, and the nodes that an operator prefers, the names under which they run. The record must have those,
+// because it is all that names a coordinator once that is down. A seat is its address, so the list keeps its version.
+func renameSeats(ctx context.Context, s *store.Store, c record.Checkpoint, members []record.Member) {
+	seats, seating := c.Coordinators, c.Seating
+	seats.Nodes, seating.Named = record.Renamed(seats.Nodes, members), record.Renamed(seating.Named, members)
+	if !seats.Moving() && !slices.Equal(seats.Nodes, c.Coordinators.Nodes) {
+		_ = placement.ChangeCoordinators(ctx, s, c.Coordinators, seats) // the steward's next round tries again
+	}
+	if !slices.Equal(seating.Named, c.Seating.Named) {
+		_, _ = placement.ChangeSeating(ctx, s, c.Seating, seating) // likewise
 	}
 }
 

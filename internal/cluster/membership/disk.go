@@ -86,7 +86,7 @@ func (d Disk) MissedMove(c record.Checkpoint) bool {
 
 // GivesWayTo reports whether, by rule 11, c shows that the disk's raft group is not to go on.
 func (d Disk) GivesWayTo(c record.Checkpoint) bool {
-	parted := c.Coordinators.Version == d.Coordinators.Version && !slices.Equal(c.Coordinators.Nodes, d.Coordinators.Nodes)
+	parted := c.Coordinators.Version == d.Coordinators.Version && !slices.Equal(record.Addrs(c.Coordinators.Nodes), record.Addrs(d.Coordinators.Nodes))
 	return c.Cluster.ID == d.Cluster.ID && c.Cluster.Group != d.Cluster.Group && (d.MissedMove(c) || parted && c.After(d.Checkpoint))
 }
 

@@ -94,6 +94,17 @@ func Named(nodes []Node, word string) (int, error) {
 	return found, nil
 }
 
+// Renamed returns the nodes under the names of the members that run at their addresses.
+func Renamed(nodes []Node, members []Member) []Node {
+	nodes = slices.Clone(nodes)
+	for i, n := range nodes {
+		if at := slices.IndexFunc(members, func(m Member) bool { return m.Addr == n.Addr }); at >= 0 {
+			nodes[i].Name = members[at].Name
+		}
+	}
+	return nodes
+}
+
 // Has reports whether the node at addr should be a coordinator.
 func (c Coordinators) Has(addr string) bool { return Among(c.Nodes, addr) }
 

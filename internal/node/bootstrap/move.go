@@ -44,7 +44,7 @@ func (c Commands) MoveCoordinator(ctx context.Context, r api.MoveCoordinator, re
 		if !list.Moving() && list.Has(to.Addr) && (!list.Has(from.Addr) || membership.SettledSeats(present, members).Has(from.Addr)) {
 			keepers := slices.DeleteFunc(r.Stopped, func(word string) bool { i, _ := record.Named(present.Keepers.WithAbsent(), word); return i < 0 })
 			_, err := c.GiveUp(ctx, api.GiveUp{Keepers: keepers}, readMap) // which waits until the move is saved too
-			list.Nodes = renamed(list.Nodes, members)
+			list.Nodes = record.Renamed(list.Nodes, members)
 			return list, err
 		}
 	}
@@ -83,21 +83,10 @@ func prefer(ctx context.Context, word string, to record.Node, readMap MapReader)
 	}
 }
 
-// renamed returns the nodes with the names that they run under. A seat keeps the one that its address first had.
-func renamed(nodes []record.Node, members []record.Member) []record.Node {
-	nodes = slices.Clone(nodes)
-	for i, n := range nodes {
-		if at := slices.IndexFunc(members, func(m record.Member) bool { return m.Addr == n.Addr }); at >= 0 {
-			nodes[i].Name = members[at].Name
-		}
-	}
-	return nodes
-}
-
 // checkMove refuses a preference that no steward would carry out. The word may mean a named node that has lost its seat already.
 func checkMove(c record.Checkpoint, members []record.Member, word string, to record.Node) (from record.Node, _ error) {
-	list, known := c.Coordinators, renamed(record.Union(c.Coordinators.Before(), c.Seating.Named), members)
-	list.Nodes = renamed(list.Nodes, members)
+	list, known := c.Coordinators, record.Renamed(record.Union(c.Coordinators.Before(), c.Seating.Named), members)
+	list.Nodes = record.Renamed(list.Nodes, members)
 	newcomer := list.Move.To
 	mayRedirect := !c.Seating.Auto && newcomer != record.Node{} && !list.Has(to.Addr)
 	if mayRedirect {
