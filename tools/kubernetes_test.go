@@ -80,3 +80,19 @@ func TestEachSetOfPodsHasItsServiceAndOneDisruptionBudget(t *testing.T) {
 		t.Errorf("there are %d sets", sets)
 	}
 }
+
+// Under Parallel, a rolling update deletes a pod whether or not the others are ready. Only an eviction asks the disruption budget.
+func TestNoUpdateDeletesACoordinatorAndNoUnreadyPodBlocksADrain(t *testing.T) {
+	for _, object := range manifests(t) {
+		switch o := object.(type) {
+		case *apps.StatefulSet:
+			if o.Name == "rowlock-coordinator" && o.Spec.UpdateStrategy.Type != apps.OnDeleteStatefulSetStrategyType {
+				t.Errorf("%s has the update strategy %q", o.Name, o.Spec.UpdateStrategy.Type)
+			}
+		case *policy.PodDisruptionBudget:
+			if p := o.Spec.UnhealthyPodEvictionPolicy; p == nil || *p != policy.AlwaysAllow {
+				t.Errorf("the budget %s keeps pods that are not ready", o.Name)
+			}
+		}
+	}
+}

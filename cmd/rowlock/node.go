@@ -28,7 +28,7 @@ It never founds that cluster: the nodes of a new one wait for "rowlock init". On
 
 With --single it is a cluster by itself, for trying things. With --etcd it joins the cluster in that etcd, and waits for "rowlock init" while there is none.
 
-SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends.`,
+SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends. If the quorum needs it while the cluster is in use, it waits up to 100 s for another coordinator.`,
 		Example: `  rowlock node --dir /tmp/rowlock --single
 
   rowlock node --dir a --listen 127.0.0.1:7400 --cluster ledger --join 127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420

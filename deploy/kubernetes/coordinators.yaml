@@ -9,8 +9,9 @@ metadata:
 spec:
   replicas: 3
   serviceName: rowlock
-  podManagementPolicy: Parallel # no pod is ready before the cluster has a quorum; an update still takes one at a time
-  minReadySeconds: 5
+  podManagementPolicy: Parallel # no pod is ready before the cluster has a quorum
+  # A rolling update of such a set would delete one coordinator while another is down. Run ./update-coordinators instead.
+  updateStrategy: {type: OnDelete}
   selector: {matchLabels: *labels}
   template:
     metadata: {labels: *labels}
@@ -95,5 +96,6 @@ metadata:
   name: rowlock-coordinator
 spec:
   maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow # or no machine could be drained while the cluster has no quorum
   selector:
     matchLabels: {app.kubernetes.io/name: rowlock, app.kubernetes.io/component: coordinator}

@@ -90,5 +90,6 @@ metadata:
   name: rowlock-owner
 spec:
   maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow # or no machine could be drained while the cluster has no quorum
   selector:
     matchLabels: {app.kubernetes.io/name: rowlock, app.kubernetes.io/component: owner}

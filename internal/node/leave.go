@@ -22,6 +22,9 @@ const (
 	progressWithin = 8 * time.Second
 	// drainPollEvery is half the controller's round, so no step of a drain goes unnoticed for long.
 	drainPollEvery = 50 * time.Millisecond
+	// stopWithin is how long a node puts off its stop for the sake of the quorum. The systemd unit and the Kubernetes manifests
+	// kill it after two minutes, and it needs the rest of those for Supervisor.HandOver and closeWithin.
+	stopWithin = 100 * time.Second
 )
 
 var errAlone = errors.New("no other node can take its shards")
@@ -29,8 +32,9 @@ var errAlone = errors.New("no other node can take its shards")
 // leave hands over this node's shards, and waits until etcd's quorum can spare it, for as long as that gets anywhere.
 func (n *node) leave(ctx context.Context) {
 	n.stopping.Store(true)
-	in := n.incarnation()
+	in, deadline := n.incarnation(), time.Now().Add(stopWithin)
 	if in == nil {
+		n.keepQuorum(ctx, deadline) // a coordinator votes before it joins
 		return
 	}
 	if n.agent.Load().ClearMarks(ctx); n.cfg.Single {
@@ -39,9 +43,12 @@ func (n *node) leave(ctx context.Context) {
 	n.log.Info("stopping: handing over")
 	in.Hurry()
 	n.supervisor.StepDown(ctx)
-	err := n.awaitEmpty(ctx, in)
+	spared, err := false, n.awaitEmpty(ctx, in)
 	if err == nil {
-		err = n.awaitUnneeded(ctx, in)
+		spared, err = n.awaitUnneeded(ctx, in)
+	}
+	if !spared {
+		n.keepQuorum(ctx, deadline)
 	}
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, time.Second) // it holds nothing, so failing to resign costs nobody a lock
@@ -54,31 +61,61 @@ func (n *node) leave(ctx context.Context) {
 	}
 }
 
+// keepQuorum waits until etcd's quorum can spare this node, or until the deadline. The end of the quorum aborts every transaction.
+// That costs nothing if the nodes that stay have no clients and no locks, so a full stop is not held up.
+func (n *node) keepQuorum(ctx context.Context, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	var lastUsed time.Time // a node in use may fail to answer once
+	for n.supervisor.Votes() && !n.supervisor.AskToStop(ctx) {
+		if n.othersAreInUse(ctx) {
+			if lastUsed.IsZero() {
+				n.log.Warn("the quorum needs this node, and its end would abort every transaction: start the coordinators that are down, "+
+					"or stop the other nodes too", "waits_at_most", time.Until(deadline).Round(time.Second))
+			}
+			lastUsed = time.Now()
+		}
+		// Two that ask at once both back off, so the pause is random.
+		if time.Since(lastUsed) > progressWithin || clock.Sleep(ctx, rand.N(time.Second)) != nil {
+			return
+		}
+	}
+}
+
+// othersAreInUse reports whether a node that is staying has a client or a transaction.
+func (n *node) othersAreInUse(ctx context.Context) bool {
+	return slices.ContainsFunc(n.newInspector().Status(ctx).Nodes, func(other api.NodeStatus) bool {
+		isStaying := other.Addr != n.self.Addr && !other.Draining
+		return isStaying && other.Stats != nil && other.Stats.Clients+other.Stats.Txns > 0
+	})
+}
+
 // awaitUnneeded waits until the cluster can do without this node, or for progressWithin. Another first takes its place as a keeper,
 // if too few would be left. With an external etcd, another takes its place as a grantor, and it stays for as long as it may be needed as a witness of that.
-func (n *node) awaitUnneeded(ctx context.Context, in *placement.Incarnation) error {
+func (n *node) awaitUnneeded(ctx context.Context, in *placement.Incarnation) (spared bool, _ error) {
 	for began := time.Now(); time.Since(began) < progressWithin; {
 		m, _ := in.View.Map()
 		if !n.backsLeases(m) && !n.isNeededForAFullStart(ctx, in) {
 			if granted := n.supervisor.AskToStop(ctx); granted {
-				return nil
+				return true, nil
 			}
 		}
 		if stalled, err := n.outlastStall(ctx, in); err != nil {
-			return err
+			return false, err
 		} else if stalled {
 			began = time.Now()
 		}
 		if err := clock.Sleep(ctx, rand.N(2*drainPollEvery)); err != nil { // two that ask at once both back off
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // awaitEmpty returns nil once a draining incarnation is named in no shard's record.
 func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error {
 	fewest, progress := -1, time.Now()
+	successors := successors{}
 	for {
 		if stalled, err := n.outlastStall(ctx, in); err != nil {
 			return err
@@ -91,7 +128,8 @@ func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error 
 			return nil
 		}
 		// A shard that it hands over leaves it as the standby, so that is half of the work.
-		if left := 2*owned + others; fewest < 0 || left < fewest || n.agent.Load().Copying() {
+		left, copying := 2*owned+others, successors.areFilling(m, in.ID, time.Now()) || n.agent.Load().Copying()
+		if fewest < 0 || left < fewest || copying {
 			fewest, progress = left, time.Now()
 		} else if time.Since(progress) > progressWithin {
 			if waited := n.outlastKeepers(ctx, in); !waited {
@@ -104,6 +142,26 @@ func (n *node) awaitEmpty(ctx context.Context, in *placement.Incarnation) error 
 			return err
 		}
 	}
+}
+
+// successors has the records that ask an owner to copy a shard of which this node is the standby: when each was first seen, by revision.
+type successors map[int64]time.Time
+
+// areFilling reports whether one of those copies is under way, which for millions of keys can take far longer than progressWithin.
+// An owner turns down a node that is silent or full within a few seconds, so a record that has stood for longer shows a copy that goes on.
+func (since successors) areFilling(m *placement.Map, id string, now time.Time) (filling bool) {
+	const turnedDownWithin = progressWithin / 2
+	for _, s := range m.Shards {
+		if s.Standby.ID != id || s.Incoming().ID == "" {
+			continue
+		}
+		if _, seen := since[s.Revision]; !seen {
+			since[s.Revision] = now
+		}
+		age := now.Sub(since[s.Revision])
+		filling = filling || age > turnedDownWithin && age < stopWithin // locks may change faster than they can be copied
+	}
+	return filling
 }
 
 // duties counts the shards that an incarnation owns, and the others whose records name it.
