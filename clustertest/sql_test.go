@@ -289,6 +289,21 @@ func TestLabelsNameTheMembersOfADeadlock(t *testing.T) {
 	wantOutcome(t, won, nil)
 }
 
+// A clock that chrony slows by a twelfth shows only so much of the lease by the time that it ends.
+func TestHeldUntilAllowsForASlewedClock(t *testing.T) {
+	t.Parallel()
+	const lease = 500 * time.Millisecond
+	c := dial(t, shared, rowlock.WithLease(lease))
+	for range 20 {
+		txn := c.Begin()
+		_, _ = txn.Lock(soon(t), newTable(), rowlock.Exclusive, rowlock.Int(1)) // a busy machine may cost it so short a lease
+		if until, err := txn.HeldUntil(); err == nil && time.Until(until) > lease*11/12 {
+			t.Fatalf("it is %v ahead", time.Until(until))
+		}
+		_ = txn.Release(soon(t))
+	}
+}
+
 func TestHeldUntilIsKeptEvenForAVictim(t *testing.T) {
 	t.Parallel()
 	c, table := dial(t, shared), newTable()

@@ -4,7 +4,7 @@
 - **Options.** Read the system's continuous clock every time; or read Go's, and add a correction that is measured again when the wall clock jumps against it.
 - **Choice.** The correction (`internal/clock/suspend.go`).
 - **Deciding number.** A reading takes 57 ns, against 190 ns for the system call and 30 ns before. Throughput did not move; with the system call it fell by 6%.
-- **Status.** It stands.
+- **Status.** It stands. The correction now also [takes out a slew](slewed-clocks.md).
 
 *The code of what lost.* Go's clock alone is in 3df8beb. The system call at every reading is only in `BenchmarkNow`, and has no commit of its own.
 

@@ -20,8 +20,8 @@ import (
 // Time is an instant on one process's monotonic clock. It means nothing to another process.
 type Time int64
 
-// Now reads the clock. Setting the wall clock does not move it. On Linux and macOS it counts the time for which the
-// machine was suspended, as a lease must: the lease ran out at the other end meanwhile.
+// Now reads the clock. Setting the wall clock does not move it. On Linux and macOS a time daemon's slew does not change its rate,
+// and it counts the time for which the machine was suspended, as a lease must: the lease ran out at the other end meanwhile.
 // It is never zero, so that the zero Time can mean "not yet".
 func Now() Time { return Time(time.Hour + elapsed()) }
 
@@ -33,6 +33,10 @@ func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
 // Discount shortens a lease for its holder, whose clock may run up to 2% slower than the grantor's.
 func Discount(lease time.Duration) time.Duration { return lease - lease/50 }
+
+// ForSlewedClock shortens a time that a user will count on an ordinary clock, such as Go's. chrony may begin at any moment
+// to slow that by a twelfth.
+func ForSlewedClock(d time.Duration) time.Duration { return d - max(d, 0)/12 }
 
 // Sleep waits for d, or less if ctx ends, and returns the context's error.
 func Sleep(ctx context.Context, d time.Duration) error {

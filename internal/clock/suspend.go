@@ -3,68 +3,80 @@
 package clock
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-// Go's monotonic clock stops while the machine is suspended. The system has one that goes on, but reading it takes a
-// system call, which every lock would pay for several times. So Go's clock is read, and a correction is added to it.
+// Go's monotonic clock will not do for leases. It stops while the machine is suspended, and a time daemon slews it: chrony by up to 8.3%.
+// The system can tell a steady time that has neither fault, but that takes system calls, which every lock would pay for several times.
+// So Go's clock is read, and a correction is added to it.
 //
-// The wall clock says when to work the correction out again: it goes on during a suspension too, so its lead over Go's
-// clock changes. Only that change is used, never its size. A wall clock that is set costs one system call and moves nothing.
-// See journal/suspended-machines.md.
+// A correction lasts only briefly, because nothing shows when a slew begins. A suspension ends it at once, and the wall clock shows that:
+// it goes on meanwhile, so its lead over Go's clock changes. Only that change is used, never its size, so setting the wall clock moves nothing.
+// See journal/suspended-machines.md and journal/slewed-clocks.md.
 
-// tolerance is how far the wall clock's lead may change unnoticed. Time can be short by twice this,
-// which the Discount of the shortest lease covers.
-const tolerance = time.Millisecond
+const (
+	// tolerance is how far the wall clock's lead may change unnoticed, and how long a measurement may take.
+	tolerance = time.Millisecond
+	// measureEvery keeps what a slew adds under half of the tolerance. Time can be off by about 3 ms in all,
+	// which the Discount of the shortest lease covers.
+	measureEvery = 5 * time.Millisecond
+)
 
 // A reading is the two clocks that Go reads without a system call, as the time since the process began.
 type reading struct{ wall, awake time.Duration }
 
 func (r reading) lead() time.Duration { return r.wall - r.awake }
 
-// A correction is the time that was spent suspended, and the wall clock's lead when that was measured.
-type correction struct{ suspended, lead time.Duration }
+// A correction turns Go's clock into the steady one. It never changes once it is in use.
+type correction struct {
+	offset  time.Duration // the steady time less Go's
+	lead    time.Duration // the wall clock's, when that was measured
+	expires time.Duration // by Go's clock
+	floor   time.Duration // the most that any correction with a higher offset has given, so that time never goes back
+}
 
-// A corrector turns readings into the time since the process began, suspensions included.
+// A corrector turns readings into the steady time since the process began. It takes no lock, since a thread that was
+// preempted while it measured would stop the whole process.
 type corrector struct {
-	read       func() reading
-	continuous func() time.Duration // the costly clock
-
-	mu     sync.Mutex // for writing latest
+	read   func() reading
+	steady func() time.Duration // the costly clock
 	latest atomic.Pointer[correction]
 }
 
 func (c *corrector) elapsed(r reading) time.Duration {
-	if latest := c.latest.Load(); latest != nil && (r.lead()-latest.lead).Abs() < tolerance {
-		return r.awake + latest.suspended
+	for {
+		latest := c.latest.Load()
+		if latest != nil && r.awake < latest.expires && (r.lead()-latest.lead).Abs() < tolerance {
+			return max(r.awake+latest.offset, latest.floor)
+		}
+		r = c.measure(latest)
 	}
-	return c.measure()
 }
 
-// measure reads the costly clock between the wall clock and Go's. If the thread is held up in between, suspended comes
-// out too small, but then so does lead, and the next reading measures again.
-func (c *corrector) measure() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	wall := c.read().wall
-	continuous := c.continuous()
-	awake := c.read().awake
-	next := &correction{suspended: continuous - awake, lead: wall - awake}
-	if latest := c.latest.Load(); latest != nil {
-		next.suspended = max(next.suspended, latest.suspended) // time never goes back
+// measure replaces the old correction, unless it is held up or another thread is quicker. It returns a new reading.
+func (c *corrector) measure(old *correction) reading {
+	before, steady, after := c.read(), c.steady(), c.read()
+	if after.awake-before.awake >= tolerance {
+		return after
 	}
-	c.latest.Store(next)
-	return awake + next.suspended
+	least, most := steady-after.awake, steady-before.awake
+	next := &correction{offset: least, lead: before.lead(), expires: before.awake + measureEvery}
+	switch {
+	case old == nil:
+	case before.awake < old.expires: // other threads may still be using it, so the offset must not fall
+		next.offset, next.expires, next.floor = max(old.offset, least), old.expires, old.floor
+	default: // the offset changes no more than it must, so a clock that is not slewed takes no steps
+		next.offset, next.floor = min(max(old.offset, least), most), max(old.floor, old.expires+old.offset)
+	}
+	c.latest.CompareAndSwap(old, next)
+	return after
 }
 
 var (
-	continuousStart = readContinuous()
-	start           = time.Now()
-	system          = corrector{read: read, continuous: func() time.Duration { return readContinuous() - continuousStart }}
+	steadyStart = readSteady()
+	start       = time.Now()
+	system      = corrector{read: read, steady: func() time.Duration { return readSteady() - steadyStart }}
 )
 
 func elapsed() time.Duration { return system.elapsed(read()) }
@@ -72,12 +84,4 @@ func elapsed() time.Duration { return system.elapsed(read()) }
 func read() reading {
 	now := time.Now()
 	return reading{wall: time.Duration(now.UnixNano() - start.UnixNano()), awake: now.Sub(start)}
-}
-
-func readContinuous() time.Duration {
-	var t unix.Timespec
-	if err := unix.ClockGettime(continuousClock, &t); err != nil {
-		panic("clock: " + err.Error()) // every kernel that Go runs on has this clock
-	}
-	return time.Duration(t.Nano())
 }

@@ -28,7 +28,7 @@ type conn struct {
 	echo      clock.Time    // when the latest request left that the node has heard
 	asked     clock.Time    // when a request left that it has yet to answer, if that is after echo
 	roundTrip time.Duration // the shortest yet
-	losses    uint32
+	losses    int64
 	lossesAt  clock.Time
 	ride      ride
 }

@@ -156,7 +156,7 @@ const ackPatience = wire.RenewEvery + wire.LongAfter
 // sound reports whether the node's kernel, or a proxy, has acknowledged all that c has carried, with no loss, since before the node fell silent.
 // After a loss, TCP may keep the node's answers back for longer than a lease has left.
 func (c *conn) sound(p transport.Path) bool {
-	return !p.Stalled && p.Losses == c.losses && p.Unacknowledged < ackPatience
+	return !p.Stalled && p.Losses <= c.losses && p.Unacknowledged < ackPatience
 }
 
 // noteLosses follows replies, and forgets the losses that came before them. It costs a system call, so it is not done for each.

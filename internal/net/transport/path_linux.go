@@ -17,12 +17,7 @@ func (c *Conn) Path() (p Path, known bool) {
 		if errno != 0 {
 			return
 		}
-		known = true
-		p.Stalled = info.State != unix.BPF_TCP_ESTABLISHED || info.Retransmits > 0 || info.Backoff > 0 || info.Probes > 0
-		p.Losses = info.Total_retrans - info.Dsack_dups
-		if info.Unacked > 0 || info.Notsent_bytes > 0 {
-			p.Unacknowledged = time.Duration(info.Last_ack_recv) * time.Millisecond
-		}
+		p, known = pathOf(&info), true
 	}
 	s := c.socket
 	s.mu.Lock()
@@ -35,4 +30,13 @@ func (c *Conn) Path() (p Path, known bool) {
 		_ = s.direct.raw.Control(ask) // if it fails, nothing is known
 	}
 	return p, known
+}
+
+func pathOf(info *unix.TCPInfo) (p Path) {
+	p.Stalled = info.State != unix.BPF_TCP_ESTABLISHED || info.Retransmits > 0 || info.Backoff > 0 || info.Probes > 0
+	p.Losses = int64(info.Total_retrans) - int64(info.Dsack_dups)
+	if info.Unacked > 0 || info.Notsent_bytes > 0 {
+		p.Unacknowledged = time.Duration(info.Last_ack_recv) * time.Millisecond
+	}
+	return p
 }

@@ -120,7 +120,9 @@ func (g *Gateway) Close() {
 		sessions = append(sessions, st.open()...)
 	}
 	for _, s := range sessions {
-		time.Sleep(s.lastPromise().Sub(clock.Now()))
+		for s.lastPromise() > clock.Now() { // a sleep is short while the system's clock is slewed
+			time.Sleep(s.lastPromise().Sub(clock.Now()))
+		}
 	}
 	g.clients.close()
 }

@@ -360,6 +360,19 @@ func TestAGrantPromisesNoMoreThanAnyOwnerHasLeft(t *testing.T) {
 	}
 }
 
+// The node keeps its promise for 300 ms, of which a clock that chrony slows by a twelfth shows only 275.
+func TestTrustAllowsForASlewedClock(t *testing.T) {
+	t.Parallel()
+	locks := sharedLocks(t)
+	for range 5 {
+		txn, sent := begin(t, locks, minute), time.Now()
+		trust := time.Duration(must(locks.Lock(soon(t), exclusive(txn, newTable(), 1)))(t).TrustMs) * time.Millisecond
+		if left := time.Until(sent.Add(trust)); left > 275*time.Millisecond {
+			t.Fatalf("it is promised a further %v", left)
+		}
+	}
+}
+
 // Rule 12.2. The caller's closing call may be one that has not reached its node.
 func TestASilentCallerWithALongLeaseHoldsUpNoOtherHolder(t *testing.T) {
 	suite.KnownIssue(t)
