@@ -13,9 +13,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | --- | --- |
 |  | [Many silent cuts in a row outlast a lease in the libraries](many-silent-cuts-in-a-row-outlast-a-lease.md) |
 |  | [The ledger starves PgBouncer in the simple protocol](the-ledger-starves-pgbouncer-in-the-simple-protocol.md) |
-|  | [Some old folders name too few keepers, and start alone](some-copies-name-too-few-keepers.md) |
 |  | [The libraries stay at a cut-off node after a rollback](the-libraries-stay-at-a-cut-off-node-after-a-rollback.md) |
-|  | [A flipped bit outside a record's checksum splits etcd, on macOS](a-flipped-bit-outside-a-records-checksum-splits-etcd.md) |
 |  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
 |  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
 |  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
@@ -102,6 +100,14 @@ These are fixed.
 |  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
 |  | [A write is stale after an increment of its own transaction](a-write-is-stale-after-its-own-increment.md) |
 |  | [A write of pgfence undid an ALTER TABLE ... USING](a-write-undid-an-alter-table.md) |
+|  | [`etcdctl defrag --cluster` lost every lock](a-defragmentation-lost-every-lock.md) |
+|  | [An update took a second coordinator, and lost every lock](an-update-took-a-second-coordinator.md) |
+|  | [`init` ignored the backup beside an old external etcd](init-ignored-the-backup.md) |
+|  | [`status` named the wrong coordinator](status-named-the-wrong-coordinator.md) |
+|  | [A drain failed while a new standby was filling](a-drain-failed-while-a-standby-filled.md) |
+|  | [A clock that chrony slews could outlast its lease](a-slewed-clock-outlasted-its-lease.md) |
+|  | [Some old folders named too few keepers, and started alone](some-copies-name-too-few-keepers.md) |
+|  | [A flipped bit outside a record's checksum split etcd](a-flipped-bit-outside-a-records-checksum-splits-etcd.md) |
 |  | [pgfence failed on PostgreSQL 13 with a bare syntax error](pgfence-named-no-least-version.md) |
 |  | [pgfence could not read several ids of an enum, or of uint8](pgfence-could-not-read-several-ids-of-some-types.md) |
 |  | [pgfence took a user's column by its name, in an empty table or a partition](pgfence-took-a-column-by-its-name.md) |
