@@ -25,6 +25,8 @@ By reading. chrony's `maxslewrate` is 83,333 ppm unless it is set, and the kerne
 The correction must fall while Go's clock is fast, and time must not go back. So each correction has a floor, which is the most that the one before could give.
 It was first planned under the old mutex. But a measurement every 5 ms would then let one preempted thread stop all others, so corrections are swapped in without a lock.
 
+The first version broke the tests that use `testing/synctest`, whose fake time it corrected back to the real one. Such a time is now passed through.
+
 ## What no clock of ours can mend
 
 `HeldUntil` returns a `time.Time`, and a caller of the public API adds `trust_ms` to its own clock. Both clocks are slewed, and a slew may begin just after the answer.

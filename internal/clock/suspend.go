@@ -79,9 +79,16 @@ var (
 	system      = corrector{read: read, steady: func() time.Duration { return readSteady() - steadyStart }}
 )
 
-func elapsed() time.Duration { return system.elapsed(read()) }
-
-func read() reading {
+func elapsed() time.Duration {
 	now := time.Now()
+	if isFake := now == now.Round(0); isFake { // only under package synctest does it lack a monotonic part
+		return time.Duration(now.UnixNano())
+	}
+	return system.elapsed(readingAt(now))
+}
+
+func read() reading { return readingAt(time.Now()) }
+
+func readingAt(now time.Time) reading {
 	return reading{wall: time.Duration(now.UnixNano() - start.UnixNano()), awake: now.Sub(start)}
 }
