@@ -122,6 +122,9 @@ type Grant struct {
 	Entries int
 	// Waited is how long the call stood in a queue. Of a LockAll, it is the wait of all its requests in that table.
 	Waited time.Duration
+	// Truncated says that a limit has made LockAvailable leave out keys that were free.
+	// If it is false, each candidate that was passed over was held or awaited by another transaction.
+	Truncated bool
 
 	table  Table
 	mode   Mode

@@ -140,10 +140,18 @@ func TestLockAvailableCoarsensOnlyOverFreeGaps(t *testing.T) {
 	a, b := c.Begin(), c.Begin()
 	lock(t, b, table, rowlock.Exclusive, 3)
 	candidates := []int64{1, 2, 3, 4, 5, 6}
-	wantRetained(t, wantAvailable(t, a, table, rowlock.Exclusive, 9, candidates, 1, 2, 4), 3)
+	allLocked := wantAvailable(t, a, table, rowlock.Exclusive, 9, []int64{3})
+	some := wantAvailable(t, a, table, rowlock.Exclusive, 9, candidates, 1, 2, 4)
+	wantRetained(t, some, 3)
+	none := wantAvailable(t, a, table, rowlock.Exclusive, 9, []int64{5, 6})
 	wantFree(t, c, table, 5, 6)
 	release(t, b)
-	wantRetained(t, wantAvailable(t, a, table, rowlock.Exclusive, 9, []int64{8, 6}, 8, 6), 2, span(1, 8))
+	all := wantAvailable(t, a, table, rowlock.Exclusive, 9, []int64{8, 6}, 8, 6)
+	wantRetained(t, all, 2, span(1, 8))
+	if allLocked.Truncated || !some.Truncated || !none.Truncated || all.Truncated {
+		t.Errorf("truncated with all locked: %t, with some that fit: %t, with none that fits: %t, once coarsened: %t",
+			allLocked.Truncated, some.Truncated, none.Truncated, all.Truncated)
+	}
 }
 
 func TestLockAvailableNeverWidensSharedKeys(t *testing.T) {

@@ -100,13 +100,13 @@ func (k *call) servedAfter(ticks int) clock.Time {
 	return asked[stuckTicks-ticks]
 }
 
-// toldOfConflict reports whether k's answer says that it waited, met a conflict, or skipped a key that it had room for.
+// toldOfConflict reports whether k's answer says that it waited, met a conflict, or skipped a key for any other reason than a limit.
 func (k *call) toldOfConflict() bool {
 	if k.answer == nil {
 		return false
 	}
 	wanted := min(k.ask.More().Limit, len(k.ask.Keys))
-	skipped := k.answer.Outcome == history.OK && len(k.answer.More().Picked) < wanted && k.entries <= k.table.Budget
+	skipped := k.answer.Outcome == history.OK && len(k.answer.More().Picked) < wanted && !k.answer.More().Truncated
 	return k.answer.Waited > 0 || k.answer.Outcome == history.Conflict || skipped
 }
 

@@ -22,8 +22,9 @@ type Call struct {
 // A Grant is the answer to a Call.
 type Grant struct {
 	workload.Grant
-	Picked []keyspace.Key // by LockAvailable
-	Fences map[int]int64  // on a sharded table, by shard
+	Picked    []keyspace.Key // by LockAvailable
+	Truncated bool           // likewise
+	Fences    map[int]int64  // on a sharded table, by shard
 }
 
 // A Backend is the transaction that a Txn records. Its methods mean what those of rowlock.Txn do, and have their errors.
@@ -78,7 +79,7 @@ func (t goClient) Do(ctx context.Context, c Call) (Grant, error) {
 func (t goClient) grant(c Call, g rowlock.Grant) Grant {
 	grant := Grant{Grant: workload.Grant{Fence: g.Fence, Ranges: g.Ranges, RangeModes: g.RangeModes, Entries: g.Entries, Waited: g.Waited}}
 	if c.Limit > 0 {
-		grant.Picked = c.Keys
+		grant.Picked, grant.Truncated = c.Keys, g.Truncated
 	}
 	if !c.Table.IsSharded() {
 		return grant

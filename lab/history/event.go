@@ -124,9 +124,10 @@ type Details struct {
 	Via     string `json:",omitempty"` // the node whose public API it goes through. Of a scene, the node that took no connection
 
 	// Of an Answer.
-	Picked []int         `json:",omitempty"` // the keys that LockAvailable took, by their places in the Ask
-	Fences map[int]int64 `json:",omitempty"` // on a sharded table, by shard
-	Holder TxnID         `json:",omitzero"`  // that a BlockedError says had a lock in the call's way
+	Picked    []int         `json:",omitempty"` // the keys that LockAvailable took, by their places in the Ask
+	Truncated bool          `json:",omitempty"` // a limit made it leave out free keys
+	Fences    map[int]int64 `json:",omitempty"` // on a sharded table, by shard
+	Holder    TxnID         `json:",omitzero"`  // that a BlockedError says had a lock in the call's way
 
 	// Of any ErrDeadlock.
 	Cycle    [][2]TxnID `json:",omitempty"` // that a victim was told of: each waiter and its holder

@@ -38,7 +38,7 @@ func (p *profile) addLasting(random *rand.Rand) {
 		p.tables[len(p.tables)-1].limits.ExactLimit += 30
 	}
 	if random.IntN(4) == 0 {
-		// Which keys LockAvailable must pick is plain only within the budget.
+		// Within the budget no LockAvailable is truncated, so all its picks are judged.
 		p.operations = append(p.operations, lockAvailable, lockAvailable)
 		for i := range p.tables {
 			p.tables[i].limits.Budget, p.tables[i].limits.ExactLimit = 500, 500

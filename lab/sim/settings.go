@@ -52,17 +52,6 @@ func (r *run) mayPassBudget(t *txn, table int) bool {
 	return t.entries[table] > r.tables[table].lowestFrom(t.settings).Budget
 }
 
-// limitsOnGrowth returns those that the owner has now. Only a call of several parts keeps the room that it had as it began to wait.
-func (r *run) limitsOnGrowth(v *view, h *hold) held.Limits {
-	tb := &r.tables[h.table]
-	for _, q := range h.txn.made {
-		if q.table == h.table && q.spans && !q.succeeded() {
-			return tb.highestFrom(q.call.settings)
-		}
-	}
-	return tb.after(v.node.Settings)
-}
-
 // checkGrowth follows a step of an owner. A lower limit takes no lock away, but holds once a transaction next grows (rules 7.1 and 9.2).
 func (r *run) checkGrowth(v *view, before []record) {
 	if v.node.Settings == 0 || v.openedAt == r.Now {
@@ -73,7 +62,7 @@ func (r *run) checkGrowth(v *view, before []record) {
 		earlier := slices.DeleteFunc(slices.Clone(before), func(l record) bool { return l.txn != h.txn || l.table != h.table })
 		had, _ := entriesOf(earlier)
 		if has, _ := entriesOf(h.records); has > had {
-			r.checkBound(h.onceAbsorbed(earlier), r.limitsOnGrowth(v, h))
+			r.checkBound(h.onceAbsorbed(earlier), r.tables[h.table].after(v.node.Settings))
 		}
 	}
 }

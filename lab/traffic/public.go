@@ -89,11 +89,12 @@ type reply struct {
 	Renewals               []struct{ TrustMs int64 }
 	Keys                   []jsonKey
 	Grant                  struct {
-		Fence    int64 `json:",string"`
-		Fences   []json.Number
-		Ranges   []struct{ Lo, Hi jsonKey }
-		Entries  int
-		WaitedMs int64
+		Fence     int64 `json:",string"`
+		Fences    []json.Number
+		Ranges    []struct{ Lo, Hi jsonKey }
+		Entries   int
+		WaitedMs  int64
+		Truncated bool
 	}
 	Details []struct {
 		Debug struct {
@@ -268,7 +269,7 @@ func (t *publicTxn) Do(ctx context.Context, c history.Call) (g history.Grant, _ 
 		g.Picked = append(g.Picked, keyspace.Int(k.Int))
 	}
 	if c.Limit > 0 {
-		c.Keys = g.Picked
+		c.Keys, g.Truncated = g.Picked, r.Grant.Truncated
 	}
 	if c.Table.IsSharded() {
 		g.Fences = map[int]int64{}

@@ -20,6 +20,7 @@ var scenes = []scene{
 	{"coarsening", coarsening}, {"outside", outside}, {"savepoint", savepoint}, {"skip locked", skipLocked},
 	{"upgrade", upgrade}, {"withdrawal", withdrawal}, {"release", releasing}, {"starvation", starvation},
 	{"victim", victim}, {"grace", grace}, {"kill", kill}, {"lease", lease}, {"passing", passing}, {"yielding", yielding},
+	{"skip locked at the budget", skipLockedAtTheBudget},
 }
 
 const (
@@ -98,7 +99,18 @@ func skipLocked(s *stage) {
 	r := s.must(ask(s.enter(), exclusive(s.table, span(0, 7)).available()))
 	slices.SortFunc(r.Picked, keyspace.Key.Compare)
 	s.expect(always, slices.Equal(r.Picked, of(0, 2, 4).list()), "not the first three that are free: %v", r)
+	s.expect(always, !r.Truncated, "it has met no limit, and says that it has: %v", r)
 	s.probe(always, writer, of(0, 4), span(5, 7))
+}
+
+// A LockAvailable that cannot coarsen takes the keys that fit the budget, and says that it has left others out.
+func skipLockedAtTheBudget(s *stage) {
+	a := s.enter()
+	s.lock(s.enter(), of(20))
+	s.lock(a, span(0, budget-2))
+	r := s.must(ask(a, exclusive(s.table, span(21, 25)).available()))
+	s.expect(always, slices.Equal(r.Picked, of(21).list()) && r.Truncated, "not the one key that fits, or not truncated: %v", r)
+	s.probe(always, writer, of(0, 21), span(22, 25))
 }
 
 // Rules 1 and 2.

@@ -28,6 +28,8 @@ export interface Grant {
   /** What it retains in the table: one for a key, and two for a range. */
   entries: number;
   waitedMs: number;
+  /** A limit has made `lockAvailable` leave out keys that were free. */
+  truncated: boolean;
 }
 
 /** One step of a cycle, or of a yield: waiter asked for keys, and holder has them. */
@@ -92,7 +94,7 @@ export function grantFrom(grant: Message, keys: number): Grant {
   const fence = BigInt(grant.fence);
   const fences = grant.fences.length > 0 ? grant.fences.map(BigInt) : Array(keys).fill(fence);
   const ranges = grant.ranges.map((range: Message, i: number) => ({ ...rangeFrom(range), mode: grant.rangeModes[i] }));
-  return { fence, fences, cluster: grant.cluster, ranges, entries: grant.entries, waitedMs: grant.waitedMs };
+  return { fence, fences, cluster: grant.cluster, ranges, entries: grant.entries, waitedMs: grant.waitedMs, truncated: grant.truncated };
 }
 
 const tableFrom = (table: string, sharded: boolean): Table => (sharded ? { sharded: BigInt(table) } : BigInt(table));

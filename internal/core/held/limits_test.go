@@ -87,8 +87,8 @@ func TestNoCallReliesOnAnOpenRangeWhoseRecordIsUsedAgain(t *testing.T) {
 	r := newRig(plenty, usualLimits)
 	besideCall1 := func(b *Branch, call uint64, c Claim, returned ...uint64) *Holding {
 		h, _, _, _ := r.Open(b, testTable)
-		r.ask = Ask{Call: call, Floor: 1, Claims: []Claim{c}, Returned: returned}
-		r.Prepare(h, &r.ask)
+		r.ask = Ask{Call: call, Floor: 1, Claims: []Claim{c}}
+		r.Prepare(h, &r.ask, returned...)
 		expect(t, r.finish(h), Fits)
 		return h
 	}

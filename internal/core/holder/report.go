@@ -132,3 +132,8 @@ func (c *Call) reportSharded(a *ask) {
 		a.Ranges, a.RangeModes = []keyspace.Range{keyspace.AllKeys}, []keyspace.Mode{strongest}
 	}
 }
+
+// partIn returns that of c in a whole table, or nil.
+func (c *Call) partIn(table keyspace.Table) *part {
+	return c.firstIn(func(p *part) bool { return p.ask.table == table })
+}

@@ -36,7 +36,9 @@ func (s *Shard) pick(w *Wait, r *Request, res *Result) {
 	// If the answer is lost, a repeat could take a key that this has skipped in place of one that set the range's bounds.
 	w.exactOnly = len(r.Keys) > r.Limit && len(picked) > 0 && int(picked[len(picked)-1]) >= len(picked)
 	if s.try(w, res); res.Outcome == Conflict || res.Outcome == WouldCoarsen && w.anyObstacle(s.plan.Need, new(obstacle)) {
+		free := len(picked)
 		picked = s.pickExact(w, r, picked)
+		res.Truncated = len(picked) < free
 		s.picks.all(w, r, picked)
 		s.try(w, res)
 	}

@@ -60,6 +60,15 @@ func (d *bed) run(length time.Duration) {
 	}
 }
 
+// runUntil panics if done is still false after a simulated minute.
+func (d *bed) runUntil(done func() bool) {
+	for end := d.Now + time.Minute; !done(); d.Step() {
+		if d.Now > end {
+			panic("what the test waits for has not happened")
+		}
+	}
+}
+
 // slowFailovers sets the longest lease, so that a lost owner's shards are away for seconds.
 func (d *bed) slowFailovers() {
 	d.SetLease(lease.Max)

@@ -51,9 +51,8 @@ func (d *bed) apart(n int) (tables []int) {
 func (d *bed) take(t *txn, table int, keys ...int) {
 	for _, key := range keys {
 		granted := false
-		for t.lock(table, keyspace.Exclusive, key, func(err error) { granted = must(true, err) }); !granted; {
-			d.Step()
-		}
+		t.lock(table, keyspace.Exclusive, key, func(err error) { granted = must(true, err) })
+		d.runUntil(func() bool { return granted })
 	}
 }
 

@@ -14,11 +14,6 @@ import (
 
 // These scenes show where a rule of the contract states an exception that is a known issue.
 
-func TestALockAllThatFittedInTwoTablesOnlyByKeysThatAreRolledBackLeavesNoRange(t *testing.T) {
-	suite.KnownIssue(t)
-	rollBackBesideALockAll(t, 5, 6)
-}
-
 // Rule 10.3. The call steps aside just once, for the range over its first key. Others pass it at its second.
 func TestACallThatHasSteppedAsideOnceHoldsUpNoKeyOutsideTheRange(t *testing.T) {
 	t.Parallel()

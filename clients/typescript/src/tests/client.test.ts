@@ -71,6 +71,15 @@ test('a wait ends at a timeout or a signal, and locked keys can be skipped', asy
   await Promise.all([holder.release(), txn.release()]);
 });
 
+test('lockAvailable says when the budget has cut it short', async () => {
+  const table = newTable(), holder = await client.begin(), txn = await client.begin();
+  await holder.lock(table, 'EXCLUSIVE', [1]);
+  assert.equal((await txn.lockAvailable(table, 'EXCLUSIVE', 2, [0, 1])).truncated, false);
+  const { keys, truncated } = await txn.lockAvailable(table, 'EXCLUSIVE', Infinity, [0, 1, 2, 3, 4, 5]); // the budget is 3
+  assert.deepEqual([keys, truncated], [[0n, 2n, 3n], true]);
+  await Promise.all([holder.release(), txn.release()]);
+});
+
 test('no number is wrapped to 32 bits', async () => {
   const txn = await client.begin({ lockTimeoutMs: Infinity });
   for (const limit of [Infinity, 2 ** 32]) assert.deepEqual((await txn.lockAvailable(newTable(), 'EXCLUSIVE', limit, [1, 2, 3])).keys, [1n, 2n, 3n]);

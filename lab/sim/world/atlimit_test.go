@@ -30,22 +30,19 @@ func (t *txn) launch(set func(*holder.Call) error) (*holder.Call, *error) {
 	return call, &outcome
 }
 
-// Rules 9.4 and 9.7. A LockAll coarsens in table 3, and waits for a gap in table 4, where it needs room for 6,000 shared keys.
-func TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange(t *testing.T) {
+// Rules 9.4 and 9.7. A LockAll coarsens in table 3, and waits for a gap in table 4, where it also asks for 6,000 shared keys.
+// Another call of its transaction asks there for 6,000 more. Whichever the owner grants first has the room.
+func TestEachOwnerJudgesItsOwnPartAgainstTheLimit(t *testing.T) {
 	t.Parallel()
-	shared := func(from, n int) holder.Request {
-		return holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(from, n)}
-	}
 	for name, c := range map[string]struct {
-		other          holder.Request
-		otherWaits     bool // since before the LockAll
-		undecided      bool // the other, until the LockAll has been granted
-		ofAll, ofOther error
+		other      holder.Request
+		otherWaits bool // since before the LockAll
+		ofAll      error
 	}{
-		"a later call does not fit":        {other: shared(200_000, 6000), undecided: true, ofOther: holder.ErrLimit},
-		"a later call just fits":           {other: shared(104_000, 6000)},
-		"an earlier call leaves no room":   {other: shared(200_000, 6000), otherWaits: true, ofAll: holder.ErrLimit},
-		"an earlier call leaves just room": {other: shared(104_000, 6000), otherWaits: true},
+		"a later call leaves no room":      {other: inTable4(keyspace.Shared, 200_000, 6000), ofAll: holder.ErrLimit},
+		"a later call leaves just room":    {other: inTable4(keyspace.Shared, 104_000, 6000)},
+		"an earlier call leaves no room":   {other: inTable4(keyspace.Shared, 200_000, 6000), otherWaits: true, ofAll: holder.ErrLimit},
+		"an earlier call leaves just room": {other: inTable4(keyspace.Shared, 104_000, 6000), otherWaits: true},
 	} {
 		d := newBed(1, time.Millisecond)
 		a, inGap, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[2])
@@ -55,49 +52,25 @@ func TestALockAllThatAConcurrentCallTakesOverALimitLeavesNoRange(t *testing.T) {
 			d.do(inWay, lockAllOf(exclusively(4, c.other.Keys[5999:])))
 			_, ofOther = a.launch(lockAllOf(c.other))
 		}
-		_, ofAll := a.launch(lockAllOf(exclusively(3, consecutive(0, 10_001)), exclusively(4, consecutive(0, 10_001)), shared(100_000, 6000)))
+		_, ofAll := a.launch(lockAllOf(exclusively(3, consecutive(0, 10_001)), exclusively(4, consecutive(0, 10_001)), inTable4(keyspace.Shared, 100_000, 6000)))
 		if d.run(20 * time.Millisecond); !c.otherWaits {
 			_, ofOther = a.launch(lockAllOf(c.other))
 		}
 		inWay.release()
-		if c.undecided {
-			if d.run(50 * time.Millisecond); *ofOther != errStillOut {
-				t.Errorf("%s: the other call was answered while the LockAll could still fail: %v", name, *ofOther)
-			}
-			inGap.release()
+		if d.run(50 * time.Millisecond); *ofOther != nil {
+			t.Errorf("%s: the other call, while the LockAll waits: %v", name, *ofOther)
 		}
-		if d.run(50 * time.Millisecond); !errors.Is(*ofOther, c.ofOther) {
-			t.Errorf("%s: the other call: %v", name, *ofOther)
-		}
-		if !c.undecided {
-			inGap.release()
-		}
+		inGap.release()
 		if d.run(time.Second); !errors.Is(*ofAll, c.ofAll) {
 			t.Errorf("%s: the LockAll: %v", name, *ofAll)
 		}
-		if *ofAll != nil && !d.canTake(3, keyspace.Int(5)) {
-			t.Errorf("%s: the failed call has left a range", name)
+		wantEntries := 10_002
+		if c.ofAll != nil {
+			wantEntries = 6000
 		}
-	}
-}
-
-// Rule 9.4. The LockAll's shared keys fit only inside a range that reaches the key of another call, which is then withdrawn.
-func TestALockAllThatFittedOnlyByAFailedCallsKeyLeavesNoRange(t *testing.T) {
-	t.Parallel()
-	d := newBed(1, time.Millisecond)
-	d.setLimits(held.Limits{Budget: 10})
-	a, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
-	d.take(inWay, 4, 5)
-	d.take(inWay, 5, 0)
-	other, _ := a.launch(lockAllOf(exclusively(4, consecutive(1000, 1)), exclusively(5, consecutive(0, 1))))
-	d.run(5 * time.Millisecond)
-	reads := holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(100, 11)}
-	_, ofAll := a.launch(lockAllOf(exclusively(3, consecutive(0, 11)), exclusively(4, consecutive(0, 11)), reads))
-	a.timeOut(other, 20*time.Millisecond)
-	d.run(50 * time.Millisecond)
-	inWay.release()
-	if d.run(time.Second); *ofAll != nil && !d.canTake(3, keyspace.Int(5)) {
-		t.Errorf("it has left a range, and returned %v", *ofAll)
+		if d.entries(a, 4) != wantEntries || d.entries(a, 3) > 2 {
+			t.Errorf("%s: %d entries are left in table 3, and %d in table 4", name, d.entries(a, 3), d.entries(a, 4))
+		}
 	}
 }
 
@@ -111,36 +84,8 @@ func TestALockAvailableThatHasCoarsenedDoesNotFailForTheLimit(t *testing.T) {
 	call, outcome := x.launch(func(c *holder.Call) error {
 		return c.SetAvailable(64, 3, keyspace.Shared, 3000, consecutive(5000, 3000))
 	})
-	if d.run(time.Second); *outcome != nil || len(call.Picked) <= 1000 || d.entries(x, 3) != 2+len(call.Picked) {
+	if d.run(time.Second); *outcome != nil || len(call.Picked) <= 1000 || d.entries(x, 3) != 2+len(call.Picked) || !call.Grant(0).Truncated {
 		t.Errorf("it has picked %d keys, and %d entries are retained: %v", len(call.Picked), d.entries(x, 3), *outcome)
-	}
-}
-
-// Rule 9.4. A LockAll waits in table 4. It would fit there with all the later calls, but not with those that are granted first.
-func TestALockAllKeepsItsRoomInWhateverOrderOtherCallsAreGranted(t *testing.T) {
-	t.Parallel()
-	in := func(mode keyspace.Mode, from, n int) holder.Request {
-		return holder.Request{Table: 4, Mode: mode, Keys: consecutive(from, n)}
-	}
-	for name, later := range map[string][]holder.Request{
-		"the range that would absorb shared keys waits": {in(keyspace.Exclusive, 1000, 1), in(keyspace.Shared, 200, 2)},
-		"the weaker mode is coarsened first":            {in(keyspace.NoKeyUpdate, 10, 11)},
-	} {
-		d := newBed(1, time.Millisecond)
-		d.setLimits(held.Limits{Budget: 10})
-		a, inGap := d.begin(d.Clients[0]), d.begin(d.Clients[1])
-		d.take(inGap, 4, 5)
-		d.take(d.begin(d.Clients[2]), 4, 1000)
-		_, ofAll := a.launch(lockAllOf(exclusively(3, consecutive(0, 11)), in(keyspace.Exclusive, 0, 20), in(keyspace.Shared, 100, 9)))
-		for _, r := range later {
-			d.run(20 * time.Millisecond)
-			a.launch(lockAllOf(r))
-		}
-		d.run(20 * time.Millisecond)
-		inGap.release()
-		if d.run(time.Second); *ofAll != nil {
-			t.Errorf("%s: %v", name, *ofAll)
-		}
 	}
 }
 
@@ -157,7 +102,7 @@ func (d *bed) besideALockAll(shared int) *txn {
 }
 
 // Rule 1.2.
-func TestAskingAgainIsGrantedWhereALockAllKeepsAllTheRoom(t *testing.T) {
+func TestAskingAgainIsGrantedBesideALockAllThatFillsTheLimit(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	a := d.besideALockAll(20)
@@ -166,42 +111,6 @@ func TestAskingAgainIsGrantedWhereALockAllKeepsAllTheRoom(t *testing.T) {
 		if d.run(20 * time.Millisecond); !errors.Is(*outcome, want) {
 			t.Errorf("key %d: %v", 50+500*i, *outcome)
 		}
-	}
-}
-
-// Its first candidate is free at its peek, and is taken while the call is counted.
-func TestALockAvailableThatIsCountedKeepsItsLaterCandidates(t *testing.T) {
-	t.Parallel()
-	d := newBed(1, time.Millisecond)
-	keys := consecutive(1000, 2)
-	call, outcome := d.besideALockAll(9).launch(func(c *holder.Call) error { return c.SetAvailable(64, 4, keyspace.Exclusive, 1, keys) })
-	d.run(time.Millisecond)
-	d.take(d.begin(d.Clients[2]), 4, 1000)
-	if d.run(20 * time.Millisecond); *outcome != nil || !slices.Equal(call.Picked, keys[1:]) {
-		t.Errorf("it has picked %v: %v", call.Picked, *outcome)
-	}
-}
-
-func TestARangeTakesNoRoomFromALockAllThatHasCoarsened(t *testing.T) {
-	t.Parallel()
-	d := newBed(1, time.Millisecond)
-	d.setLimits(held.Limits{Budget: 10})
-	a, inGap := d.begin(d.Clients[0]), d.begin(d.Clients[1])
-	d.take(inGap, 4, 5)
-	reads := holder.Request{Table: 4, Mode: keyspace.Shared, Keys: consecutive(100, 7)}
-	_, ofAll := a.launch(lockAllOf(exclusively(3, consecutive(0, 11)), exclusively(4, consecutive(0, 11)), reads))
-	var ofRanges [2]*error
-	for i, want := range []error{nil, errStillOut} { // the second would fit if the LockAll failed
-		d.run(20 * time.Millisecond)
-		ends := consecutive(200+10*i, 2)
-		_, ofRanges[i] = a.launch(func(c *holder.Call) error { return c.SetRange(64, 4, keyspace.Shared, ends[0], ends[1]) })
-		if d.run(20 * time.Millisecond); !errors.Is(*ofRanges[i], want) {
-			t.Errorf("range %d: %v", i, *ofRanges[i])
-		}
-	}
-	inGap.release()
-	if d.run(time.Second); *ofAll != nil || !errors.Is(*ofRanges[1], holder.ErrLimit) {
-		t.Errorf("the LockAll: %v; the second range: %v", *ofAll, *ofRanges[1])
 	}
 }
 
@@ -292,13 +201,30 @@ func TestARepeatedLockAvailableReturnsTheKeysOfItsLostRange(t *testing.T) {
 	wantReport(t, "the repeat", call.Grant(0), 2, keyspace.Range{Lo: candidates[1], Hi: candidates[2]})
 }
 
-// atTheBound returns a transaction that has a coarsened range in table 3, and a full budget of shared keys from 100 on.
-func (d *bed) atTheBound() *txn {
+// atTheLimit returns a transaction that has a full budget of shared keys in table 3, from 100 on.
+func (d *bed) atTheLimit() *txn {
 	d.setLimits(held.Limits{Budget: 10})
 	x := d.begin(d.Clients[0])
-	d.do(x, lockAllOf(exclusively(3, consecutive(0, 11))))
-	d.do(x, lockAllOf(holder.Request{Table: 3, Mode: keyspace.Shared, Keys: consecutive(100, 10)}))
+	d.do(x, lockAllOf(sharing(100, 10)))
 	return x
+}
+
+// Rule 9.4. The coarsened range has the two spare endpoints, so a further range needs room for its own.
+func TestACoarsenedTransactionAtItsLimitIsRefusedARange(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	x := d.atTheLimit()
+	d.do(x, lockAllOf(exclusively(3, consecutive(0, 11))))
+	_, outcome := x.launch(overTheSharedKeys)
+	if d.run(10 * time.Millisecond); !errors.Is(*outcome, holder.ErrLimit) || d.entries(x, 3) != 12 || !d.canTake(3, keyspace.Int(95)) {
+		t.Fatalf("the range has left %d entries: %v", d.entries(x, 3), *outcome)
+	}
+
+	d.do(x, func(c *holder.Call) error { return c.SetUnlock(64, 3, 1, consecutive(100, 2)) }) // as the error advises
+	d.do(x, overTheSharedKeys)
+	if d.canTake(3, keyspace.Int(95)) {
+		t.Error("the range is not held")
+	}
 }
 
 func overTheSharedKeys(c *holder.Call) error {
@@ -306,9 +232,7 @@ func overTheSharedKeys(c *holder.Call) error {
 }
 
 func (d *bed) runUntilHeld(x *txn, table int, key int64) {
-	for !d.holding(table, x, keyspace.Table(table)).Holds(keyspace.Int(key)) {
-		d.Step()
-	}
+	d.runUntil(func() bool { return d.holding(table, x, keyspace.Table(table)).Holds(keyspace.Int(key)) })
 }
 
 // Rules 2.2 and 9.2. The range has room only in place of its keys, and its grant is late or lost.
@@ -316,14 +240,14 @@ func TestARangeThatFitsOnlyByAbsorbingCanBeRevoked(t *testing.T) {
 	t.Parallel()
 	for _, timesOut := range []bool{true, false} {
 		d := newBed(1, time.Millisecond)
-		x := d.atTheBound()
+		x := d.atTheLimit()
 		call, outcome := x.launch(overTheSharedKeys)
 		d.runUntilHeld(x, 3, 95)
 		if d.sever(x.client); timesOut {
 			x.timeOut(call, 0)
 		}
 		for end := d.Now + time.Second; d.Now < end; d.Step() {
-			if n := d.entries(x, 3); n != 12 {
+			if n := d.entries(x, 3); n != 12 && n != 10 {
 				t.Fatalf("%d entries are retained", n)
 			}
 		}
@@ -339,10 +263,10 @@ func TestARangeThatFitsOnlyByAbsorbingCanBeRevoked(t *testing.T) {
 }
 
 // Rule 1.2.
-func TestAskingAgainForKeysThatARangeHasDisplacedIsGranted(t *testing.T) {
+func TestAskingAgainIsGrantedWhileARangeHasTheSpareEndpoints(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
-	x := d.atTheBound()
+	x := d.atTheLimit()
 	_, ofRange := x.launch(overTheSharedKeys)
 	d.runUntilHeld(x, 3, 95)
 	_, ofKeys := x.launch(lockAllOf(holder.Request{Table: 3, Mode: keyspace.Shared, Keys: consecutive(100, 10)}))
@@ -355,7 +279,7 @@ func TestAskingAgainForKeysThatARangeHasDisplacedIsGranted(t *testing.T) {
 func TestARangeThatFitsInPlaceOfItsKeysIsGrantedBesideAnEarlierCall(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
-	x := d.atTheBound()
+	x := d.atTheLimit()
 	d.take(d.begin(d.Clients[1]), 4, 1)
 	x.lock(4, keyspace.Exclusive, 1, ignore)
 	d.run(20 * time.Millisecond)
@@ -380,11 +304,9 @@ func sharing(from, n int) holder.Request {
 }
 
 // besideAWait returns a transaction whose call for some shared keys of table 3 waits in table 4, and the one that it waits for.
-func (d *bed) besideAWait(coarsened bool, wanted holder.Request) (x, inWay *txn, outcome *error) {
+func (d *bed) besideAWait(wanted holder.Request) (x, inWay *txn, outcome *error) {
 	d.setLimits(held.Limits{Budget: 10})
-	if x, inWay = d.begin(d.Clients[0]), d.begin(d.Clients[1]); coarsened {
-		d.do(x, lockAllOf(exclusively(3, consecutive(0, 11))))
-	}
+	x, inWay = d.begin(d.Clients[0]), d.begin(d.Clients[1])
 	d.take(inWay, 4, 1)
 	_, outcome = x.launch(lockAllOf(wanted, exclusively(4, consecutive(1, 1))))
 	d.run(20 * time.Millisecond)
@@ -394,34 +316,31 @@ func (d *bed) besideAWait(coarsened bool, wanted holder.Request) (x, inWay *txn,
 // Rule 9.4. A call that waits keeps the floor below all the others.
 func TestARangeRelievesTheLimitWhicheverCallsHaveItsKeys(t *testing.T) {
 	t.Parallel()
-	for _, coarsened := range []bool{false, true} {
-		for name, keys := range map[string][2]holder.Request{
-			"a later call":        {sharing(109, 1), sharing(100, 9)},
-			"the call that waits": {sharing(100, 9), sharing(109, 1)},
-		} {
-			d := newBed(1, time.Millisecond)
-			x, inWay, ofWait := d.besideAWait(coarsened, keys[0])
-			for i, call := range []func(*holder.Call) error{lockAllOf(keys[1]), overTheSharedKeys, lockAllOf(sharing(95, 10)), lockAllOf(sharing(200, 4))} {
-				_, outcome := x.launch(call)
-				if d.run(15 * time.Millisecond); *outcome != nil {
-					t.Errorf("%s, coarsened %t: call %d: %v", name, coarsened, i, *outcome)
-				}
+	for name, keys := range map[string][2]holder.Request{
+		"a later call":        {sharing(109, 1), sharing(100, 9)},
+		"the call that waits": {sharing(100, 9), sharing(109, 1)},
+	} {
+		d := newBed(1, time.Millisecond)
+		x, inWay, ofWait := d.besideAWait(keys[0])
+		for i, call := range []func(*holder.Call) error{lockAllOf(keys[1]), overTheSharedKeys, lockAllOf(sharing(95, 10)), lockAllOf(sharing(200, 4))} {
+			_, outcome := x.launch(call)
+			if d.run(15 * time.Millisecond); *outcome != nil {
+				t.Errorf("%s: call %d: %v", name, i, *outcome)
 			}
-			inWay.release()
-			if d.run(time.Second); *ofWait != nil || d.entries(x, 3) > 12 || d.canTake(3, keyspace.Int(108)) {
-				t.Errorf("%s, coarsened %t: the wait has left %d entries: %v", name, coarsened, d.entries(x, 3), *ofWait)
-			}
+		}
+		inWay.release()
+		if d.run(time.Second); *ofWait != nil || d.entries(x, 3) > 12 || d.canTake(3, keyspace.Int(108)) {
+			t.Errorf("%s: the wait has left %d entries: %v", name, d.entries(x, 3), *ofWait)
 		}
 	}
 }
 
-// Rules 2.2 and 21. A range waits, and then displaces the keys of a later call. Its failure must not bring those back after their rollback.
-func TestARollbackFreesTheKeysThatAnEarlierRangeHasDisplaced(t *testing.T) {
+// Rules 2.2 and 21. A range waits, and then fits only in place of a later call's keys. Those are rolled back, and the range fails.
+func TestARollbackFreesTheKeysInsideAnEarlierRangeThatFails(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.setLimits(held.Limits{Budget: 10})
 	x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
-	d.do(x, lockAllOf(exclusively(3, consecutive(0, 11))))
 	d.take(inWay, 3, 95)
 	call, outcome := x.launch(overTheSharedKeys)
 	d.run(20 * time.Millisecond)
@@ -430,7 +349,7 @@ func TestARollbackFreesTheKeysThatAnEarlierRangeHasDisplaced(t *testing.T) {
 	d.runUntilHeld(x, 3, 95)
 	x.launch(func(c *holder.Call) error { c.SetRollback(call.Number() + 1); return nil })
 	x.client.After(0, func() { x.client.Holder.Abandon(call, x.client.Clock()) })
-	if d.run(time.Second); *outcome == nil || d.entries(x, 3) != 2 {
+	if d.run(time.Second); *outcome == nil || d.entries(x, 3) != 0 {
 		t.Errorf("%d entries are left: %v", d.entries(x, 3), *outcome)
 	}
 }
@@ -508,8 +427,8 @@ func callAtTheLimit(dice *rand.Rand) (problem string) {
 	return ""
 }
 
-// Rule 9.4. The writing keys that its count brings are more than the budget.
-func TestACallBesideALockAllIsCountedUnderTheLeastBudget(t *testing.T) {
+// Rule 9.4.
+func TestACallBesideALockAllFitsUnderTheLeastBudget(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.setLimits(held.Limits{Budget: 1, ExactLimit: 30})
@@ -518,26 +437,6 @@ func TestACallBesideALockAllIsCountedUnderTheLeastBudget(t *testing.T) {
 	x.launch(lockAllOf(exclusively(3, consecutive(0, 11)), exclusively(4, consecutive(0, 1))))
 	d.run(20 * time.Millisecond)
 	d.do(x, lockAllOf(exclusively(3, consecutive(20, 1)), sharing(100, 2)))
-}
-
-// The rollback takes back the range's wait, and in the same step fails a call, which makes the client report what it waits for.
-func TestARangeThatWaitsToDisplaceOutlivesARollbackOfThoseKeys(t *testing.T) {
-	t.Parallel()
-	d := newBed(1, time.Millisecond)
-	d.setLimits(held.Limits{Budget: 10})
-	x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
-	d.do(x, lockAllOf(exclusively(3, consecutive(0, 11))))
-	d.take(inWay, 3, 95)
-	d.take(inWay, 4, 1)
-	call, outcome := x.launch(overTheSharedKeys)
-	d.do(x, lockAllOf(sharing(100, 10)))
-	x.lock(4, keyspace.Exclusive, 1, ignore)
-	d.run(200 * time.Millisecond)
-	d.do(x, func(c *holder.Call) error { c.SetRollback(call.Number() + 1); return nil })
-	inWay.release()
-	if d.run(time.Second); *outcome != nil || d.entries(x, 3) != 4 {
-		t.Errorf("%d entries are left: %v", d.entries(x, 3), *outcome)
-	}
 }
 
 // lockInsideRanges asks for keys that fit only inside so many ranges. A call that waits comes before each of the first few.

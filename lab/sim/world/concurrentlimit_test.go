@@ -30,12 +30,11 @@ func TestTwoLockAllsThatCoarsenOverTheirOwnSharedKeysAreBothGranted(t *testing.T
 }
 
 // Rule 9.7. A LockAll has coarsened in table 3, and waits in table 4 with nine shared keys from 100 on.
-func TestACallThatMayFitBesideALockAllIsNotRefused(t *testing.T) {
+func TestCallsThatFitTogetherWithALockAllAreAllGranted(t *testing.T) {
 	t.Parallel()
 	const x, u, s = keyspace.Exclusive, keyspace.NoKeyUpdate, keyspace.Shared
 	for name, calls := range map[string][]func(*holder.Call) error{
 		"a call that has returned widens the range": {lockAllOf(inTable4(x, 900, 1)), lockAllOf(inTable4(s, 200, 2))},
-		"a call that waits widens the range":        {lockAllOf(inTable4(x, 1000, 1)), lockAllOf(inTable4(s, 200, 2))},
 		"the weaker writing mode absorbs":           {lockAllOf(inTable4(u, 90, 1), inTable4(u, 300, 1), inTable4(s, 200, 2))},
 		"a sharing range absorbs":                   {func(c *holder.Call) error { return c.SetRange(64, 4, s, keyspace.Int(100), keyspace.Int(110)) }},
 		"two more coarsen in two tables": {
@@ -47,7 +46,6 @@ func TestACallThatMayFitBesideALockAllIsNotRefused(t *testing.T) {
 		d.setLimits(held.Limits{Budget: 10})
 		a, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
 		d.take(inWay, 4, 5)
-		d.take(inWay, 4, 1000)
 		_, ofAll := a.launch(lockAllOf(exclusively(3, consecutive(0, 11)), inTable4(x, 0, 11), inTable4(s, 100, 9)))
 		outcomes := []*error{ofAll}
 		for _, call := range calls {
@@ -70,8 +68,8 @@ func TestACallThatMayFitBesideALockAllIsNotRefused(t *testing.T) {
 	}
 }
 
-// Rules 9.4 and 9.7. One transaction's calls crowd tables 4 and 5. Some also coarsen in a table of their own, which shows what they leave.
-func TestConcurrentLockAllsAtTheLimitAllEndAndLeaveNoRangeIfRefused(t *testing.T) {
+// Rules 2.2 and 9.4. One transaction's calls crowd tables 4 and 5. Some also share a key in a table of their own, which shows what they leave.
+func TestConcurrentLockAllsAtTheLimitAllEndAndLeaveNoKeyIfRefused(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(suite.Seeds(100)) {
 		dice, d := rand.New(rand.NewPCG(seed, 0)), newBed(1, time.Millisecond)
@@ -92,9 +90,12 @@ func TestConcurrentLockAllsAtTheLimitAllEndAndLeaveNoRangeIfRefused(t *testing.T
 		inWay.release()
 		d.run(2 * time.Second)
 		for i, outcome := range outcomes {
-			if *outcome == errStillOut || errors.Is(*outcome, holder.ErrLimit) && d.entries(x, 10+i) > 0 {
-				t.Fatalf("seed %d: call %d has left %d entries: %v", seed, i, d.entries(x, 10+i), *outcome)
+			if *outcome == errStillOut || *outcome != nil && d.entries(x, 30+i) > 0 {
+				t.Fatalf("seed %d: call %d has left %d entries: %v", seed, i, d.entries(x, 30+i), *outcome)
 			}
+		}
+		if most := max(d.entries(x, 4), d.entries(x, 5)); most > 6+2 {
+			t.Fatalf("seed %d: %d entries are retained in one table", seed, most)
 		}
 	}
 }
@@ -111,11 +112,12 @@ func crowdingCall(dice *rand.Rand, own keyspace.Table) func(*holder.Call) error 
 	case 1:
 		return lockAllOf(r)
 	}
-	return lockAllOf(append(requests, exclusively(own, consecutive(0, 7)))...)
+	oneKey := holder.Request{Table: own + 20, Mode: keyspace.Shared, Keys: consecutive(0, 1)}
+	return lockAllOf(append(requests, exclusively(own, consecutive(0, 7)), oneKey)...)
 }
 
 // Rules 9.2 and 9.4. A LockAll is found to fit, and waits in table 3. Another call's range then takes in all but two of its keys in the weaker mode.
-func TestALockAllThatNoLongerFitsByItselfIsRefusedBeforeItCoarsens(t *testing.T) {
+func TestALockAllThatNoLongerFitsIsRefused(t *testing.T) {
 	t.Parallel()
 	for _, budget := range []int{1, 4} {
 		d := newBed(1, time.Millisecond)
@@ -126,14 +128,14 @@ func TestALockAllThatNoLongerFitsByItselfIsRefusedBeforeItCoarsens(t *testing.T)
 		d.run(20 * time.Millisecond)
 		d.do(x, lockAllOf(inTable4(keyspace.Exclusive, 2, 6), inTable4(keyspace.Shared, 100, budget-1)))
 		inWay.release()
-		if d.run(time.Second); !errors.Is(*outcome, holder.ErrLimit) || d.entries(x, 5) > 0 {
-			t.Errorf("under a budget of %d, it has left %d entries: %v", budget, d.entries(x, 5), *outcome)
+		if d.run(time.Second); !errors.Is(*outcome, holder.ErrLimit) || d.entries(x, 3) > 0 || d.entries(x, 4) > budget+2 {
+			t.Errorf("under a budget of %d, it has left %d entries, and %d: %v", budget, d.entries(x, 3), d.entries(x, 4), *outcome)
 		}
 	}
 }
 
-// Rule 9.7. Both parts of the LockAll coarsen. It fits only if its range absorbs the key of the call that waits.
-func TestADeferredLockAllSendsNothingWhileNothingChanges(t *testing.T) {
+// Both parts of the LockAll coarsen, and one of its ranges absorbs the key of another call that waits.
+func TestALockAllAtTheLimitSendsNothingWhileItWaits(t *testing.T) {
 	t.Parallel()
 	d := newBed(1, time.Millisecond)
 	d.setLimits(held.Limits{Budget: 1})
@@ -214,8 +216,8 @@ func TestACallIsNotRefusedForALockTableThatWillBe(t *testing.T) {
 	}
 }
 
-// Rule 9.4. The LockAll waits to coarsen in table 3, and has given back its other parts when the limits fall.
-func TestALockAllThatHasBegunToCoarsenIsNotRefusedForALoweredLimit(t *testing.T) {
+// Rules 2.2 and 9.4. The LockAll waits to coarsen in table 3, and has given back its other parts when the limits fall.
+func TestALockAllThatALoweredLimitRefusesLeavesOnlyItsRange(t *testing.T) {
 	t.Parallel()
 	for name, others := range map[string][]holder.Request{
 		"a sharded table":    {exclusively(spread, consecutive(0, 8))},
@@ -230,8 +232,13 @@ func TestALockAllThatHasBegunToCoarsenIsNotRefusedForALoweredLimit(t *testing.T)
 		d.run(300 * time.Millisecond)
 		d.setLimits(held.Limits{Budget: 1})
 		inGap.release()
-		if d.run(time.Second); *outcome != nil {
-			t.Errorf("%s: %v", name, *outcome)
+		if d.run(time.Second); !errors.Is(*outcome, holder.ErrLimit) || d.entries(x, 3) > 2 {
+			t.Errorf("%s: it has left %d entries: %v", name, d.entries(x, 3), *outcome)
+		}
+		for _, r := range others {
+			if !d.canTake(r.Table, r.Keys[0]) {
+				t.Errorf("%s: it has left a key in table %v", name, r.Table)
+			}
 		}
 	}
 }
@@ -315,100 +322,31 @@ func TestARangeThatCannotFitIsRefusedAtOnceAndMakesNoVictim(t *testing.T) {
 	}
 }
 
-// Rules 4.5 and 10.2. The range only frees room.
-func TestATryThatFitsInEveryOrderDoesNotWaitForALockAll(t *testing.T) {
+// Rules 4.5 and 9.7.
+func TestATryAtTheLimitDoesNotWaitForALockAll(t *testing.T) {
 	t.Parallel()
-	d := newBed(1, time.Millisecond)
-	x := d.fullBesideALockAll()
-	_, outcome := x.launch(func(c *holder.Call) error {
-		return c.SetTryRange(64, 4, keyspace.Shared, keyspace.Int(100), keyspace.Int(200))
-	})
-	if d.run(time.Second); *outcome != nil {
-		t.Error(*outcome)
+	tryRange := func(lo int64) func(*holder.Call) error {
+		return func(c *holder.Call) error {
+			return c.SetTryRange(64, 4, keyspace.Shared, keyspace.Int(lo), keyspace.Int(200))
+		}
 	}
-}
-
-// Rules 9.4 and 9.7. A LockAll has coarsened in table 3, and waits to coarsen from 0 to 30 in table 4, where it will fill the limit.
-func TestASharingRangeGoesBeforeALockAllOnlyIfItLeavesThatItsRoom(t *testing.T) {
-	t.Parallel()
+	tryKey := func(key int) func(*holder.Call) error {
+		return func(c *holder.Call) error { return c.SetLock(64, 4, keyspace.Shared, true, consecutive(key, 1)) }
+	}
 	for name, c := range map[string]struct {
-		mode              keyspace.Mode
-		lo, hi            int64
-		savepoint, atOnce bool
+		try  func(*holder.Call) error
+		want error
 	}{
-		"it absorbs two keys":          {mode: keyspace.Shared, lo: 99, hi: 101, atOnce: true},
-		"it absorbs one":               {mode: keyspace.Shared, lo: 99, hi: 100},
-		"the LockAll absorbs them too": {mode: keyspace.Shared, lo: 20, hi: 50},
-		"its mode is too weak":         {mode: keyspace.KeyShare, lo: 99, hi: 101},
-		"a savepoint lies between":     {mode: keyspace.Shared, lo: 99, hi: 101, savepoint: true},
+		"a range over one key":  {tryRange(109), holder.ErrLimit},
+		"a range over all keys": {tryRange(100), holder.ErrLimit},
+		"a further key":         {tryKey(110), holder.ErrLimit},
+		"a key that is held":    {tryKey(109), nil},
 	} {
 		d := newBed(1, time.Millisecond)
-		d.setLimits(held.Limits{Budget: 10})
-		x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
-		d.take(inWay, 4, 5)
-		d.do(x, lockAllOf(inTable4(keyspace.Shared, 20, 2), inTable4(keyspace.Shared, 100, 4)))
-		_, ofAll := x.launch(lockAllOf(exclusively(3, consecutive(0, 11)),
-			inTable4(keyspace.Exclusive, 0, 11), inTable4(keyspace.Exclusive, 30, 1), inTable4(keyspace.Shared, 200, 6)))
-		if d.run(500 * time.Millisecond); c.savepoint {
-			x.Savepoint()
+		_, outcome := d.fullBesideALockAll().launch(c.try)
+		if d.run(5 * time.Millisecond); !errors.Is(*outcome, c.want) {
+			t.Errorf("%s: %v", name, *outcome)
 		}
-		_, ofRange := x.launch(func(call *holder.Call) error {
-			return call.SetRange(64, 4, c.mode, keyspace.Int(c.lo), keyspace.Int(c.hi))
-		})
-		if d.run(time.Second); (*ofRange == nil) != c.atOnce {
-			t.Errorf("%s: the range: %v", name, *ofRange)
-		}
-		inWay.release()
-		if d.run(time.Second); *ofAll != nil {
-			t.Errorf("%s: the LockAll: %v", name, *ofAll)
-		}
-	}
-}
-
-// Rules 4.5 and 10.2. The range takes two entries, and frees one.
-func TestATryThatFitsInNoOrderDoesNotWaitForALockAll(t *testing.T) {
-	suite.KnownIssue(t)
-	t.Parallel()
-	d := newBed(1, time.Millisecond)
-	_, outcome := d.fullBesideALockAll().launch(func(c *holder.Call) error {
-		return c.SetTryRange(64, 4, keyspace.Shared, keyspace.Int(109), keyspace.Int(200))
-	})
-	if d.run(time.Second); !errors.Is(*outcome, holder.ErrLimit) {
-		t.Error(*outcome)
-	}
-}
-
-func TestALockAllThatFittedOnlyByAKeyThatIsRolledBackLeavesNoRange(t *testing.T) {
-	t.Parallel()
-	rollBackBesideALockAll(t, 5)
-}
-
-// rollBackBesideALockAll checks rule 9.4. In some tables, a LockAll's shared keys fit inside a range that reaches a later call's key.
-// Those keys are rolled back while it waits to coarsen in table 5.
-func rollBackBesideALockAll(t *testing.T, tables ...keyspace.Table) {
-	d := newBed(1, time.Millisecond)
-	d.setLimits(held.Limits{Budget: 10})
-	x, inWay, inGap := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[1])
-	d.take(inWay, 3, 0)
-	d.take(inGap, 5, 5)
-	all := []holder.Request{exclusively(3, consecutive(0, 1)), exclusively(4, consecutive(0, 11))}
-	var kept, undone []holder.Request
-	for _, table := range tables {
-		all = append(all, exclusively(table, consecutive(0, 11)), holder.Request{Table: table, Mode: keyspace.Shared, Keys: consecutive(100, 9)})
-		kept = append(kept, holder.Request{Table: table, Mode: keyspace.Shared, Keys: consecutive(200, 2)})
-		undone = append(undone, exclusively(table, consecutive(1000, 1)))
-	}
-	_, outcome := x.launch(lockAllOf(all...))
-	d.run(20 * time.Millisecond)
-	d.do(x, lockAllOf(kept...))
-	savepoint := x.Savepoint()
-	d.do(x, lockAllOf(undone...))
-	inWay.release()
-	d.run(20 * time.Millisecond)
-	d.do(x, func(c *holder.Call) error { c.SetRollback(savepoint); return nil })
-	inGap.release()
-	if d.run(time.Second); *outcome == errStillOut || *outcome != nil && !(d.canTake(4, keyspace.Int(5)) && d.canTake(6, keyspace.Int(5))) {
-		t.Errorf("it has left a range, and returned %v", *outcome)
 	}
 }
 
