@@ -92,6 +92,7 @@ These entries were written for the present core.
 | [trial-of-the-coordinators](trial-of-the-coordinators.md) | keepers and five seats in a model, and why etcd stays |
 | [a-clients-state](a-clients-state.md) | five named states, and doubt as a reading of the clock |
 | [recycled-memory](recycled-memory.md) | packed keys are written once, and all other memory that is used again has one rule |
+| [each-owner-judges-its-part](each-owner-judges-its-part.md) | kept room and displacement are deleted, and what other mechanisms are worth |
 | [admitting-calls-at-a-limit](admitting-calls-at-a-limit.md) | concurrent calls are admitted together, and do not take turns |
 | [undecided-calls](undecided-calls.md) | a call at the limit waits for what is undecided, and is not refused for it |
 | [porting-scenes-of-links](porting-scenes-of-links.md) | what overload, breaks and slow routes found in the third core |

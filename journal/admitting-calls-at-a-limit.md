@@ -4,7 +4,7 @@
 - **Options.** Calls near a limit take turns within their transaction. Or the owner keeps room for waiting calls. Or the client remembers every key. Or the client admits a call only if it fits together with the open ones.
 - **Choice.** The last, which sharded tables had already. It now serves whole tables too, while a call that spans tables coarsens.
 - **Deciding number.** It adds no round trip away from the limit, and no call waits for another's keys. Seven new scenes fail before it and pass with it.
-- **Status.** It stands.
+- **Status.** It stands for sharded tables, and is [replaced](each-owner-judges-its-part.md) for whole ones.
 
 *The code of what lost.* The other options were worked through on paper only. The recount that merged in one step, and the range that absorbed at once, are at 2b190962. The count that took all calls as one is at 6192f7f9.
 

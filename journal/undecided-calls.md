@@ -4,7 +4,7 @@
 - **Options.** Count exactly. Coarsen in two phases. Widen the range. Admit the call and hope. Or wait until the others are decided.
 - **Choice.** The last, and only where a second count says that the call may fit.
 - **Deciding number.** Seven kinds of false refusal in the scenes, and none of those now. 50,000 seeds show none with three allowances gone from the oracle.
-- **Status.** It stands in part. Rules 4.5 and 10.1 give way to it, in rule 9.7, and [further than is shown to be needed](#a-second-models-reading).
+- **Status.** [Replaced](each-owner-judges-its-part.md) for whole tables. On a sharded table a call still waits for a failed call's keys to be freed.
 
 *The code of what lost.* The count that refused is at c4073806. The other options were worked through on paper.
 

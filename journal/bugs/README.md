@@ -15,13 +15,10 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [The ledger starves PgBouncer in the simple protocol](the-ledger-starves-pgbouncer-in-the-simple-protocol.md) |
 |  | [The libraries stay at a cut-off node after a rollback](the-libraries-stay-at-a-cut-off-node-after-a-rollback.md) |
 |  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
-|  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
-|  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A far client that must still connect misses a promotion](a-far-client-that-must-connect-misses-a-promotion.md) |
 |  | [Some cycles escape the rule for silent clients](some-cycles-escape-the-rule-for-silent-clients.md) |
 |  | [A hung database drains the ledger's other pools](a-hung-database-drains-the-ledgers-other-pools.md) |
 |  | [A node with thousands of shards can take longer to stop than it is given](a-stop-with-thousands-of-shards-outlasts-its-timeout.md) |
-|  | [A LockAll can lose the room that it kept, and leave its range](a-lockall-can-lose-the-room-that-it-kept.md) |
 |  | [A standby can pass its lock memory for prepared locks](a-standby-can-pass-its-lock-memory.md) |
 |  | [Many victims behind a silent standby overflow the record](many-victims-overflow-the-record.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
@@ -62,6 +59,9 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A LockAll can lose the room that it kept, and leave its range](a-lockall-can-lose-the-room-that-it-kept.md) |
+|  | [A call at the limit waits for a LockAll, though it fits in every order or in none](a-call-waits-though-its-fit-is-decided.md) |
+|  | [A late copy of an `Attach` takes the transaction from its own repeat](a-late-copy-of-an-attach-takes-the-transaction.md) |
 |  | [A REPEATABLE READ transaction cannot write under a stamp that the pool made after it began](a-repeatable-read-cannot-write-under-a-later-stamp.md) |
 |  | [An uncontended call takes a round trip for each 16 KiB of keys](a-big-call-takes-a-round-trip-for-each-chunk.md) |
 |  | [Breaks at a starved owner in a flood cost clients their leases](breaks-at-a-starved-owner-in-a-flood-cost-leases.md) |
@@ -344,6 +344,8 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A LockAvailable that a limit had cut short looked complete](a-truncated-lockavailable-looked-complete.md) |
+|  | [A stock gRPC client misread two answers](a-stock-grpc-client-misread-two-answers.md) |
 |  | [A shadow that a move had carried needed nothing, and so hid a cycle](a-carried-shadow-needed-nothing.md) |
 |  | [Thousands of grants of one key took quadratic time](thousands-of-grants-of-one-key-took-quadratic-time.md) |
 |  | [An unfinished request ended a shadow, and so hid a cycle](an-unfinished-request-ended-a-shadow.md) |

@@ -1,6 +1,6 @@
 # A call at the limit waits for a LockAll, though it fits in every order or in none
 
-Ids: none (found later). State: open in part.
+Ids: none (found later). State: ended by a changed rule.
 
 **Found by** a model-run check from outside, with no fault.
 
@@ -20,3 +20,5 @@ A no from this count cannot refuse: it assumes the least that the `LockAll` will
 **Earlier attempts.** At c4073806 the try was refused at once, which was false. To cast no shadows hid real waits.
 
 **Tests.** `TestATryThatFitsInEveryOrderDoesNotWaitForALockAll` and `TestASharingRangeGoesBeforeALockAllOnlyIfItLeavesThatItsRoom` in `lab/sim/world`. `TestATryThatFitsInNoOrderDoesNotWaitForALockAll` is marked as expected to fail.
+
+**Now.** [Each owner judges its own part](../each-owner-judges-its-part.md), so no call on a whole table is deferred. `TestATryAtTheLimitDoesNotWaitForALockAll` replaces the tests above.

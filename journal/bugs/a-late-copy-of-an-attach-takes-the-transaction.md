@@ -1,6 +1,6 @@
 # A late copy of an `Attach` takes the transaction from its own repeat
 
-Ids: none (found later). State: open in part.
+Ids: none (found later). State: ended by a changed rule.
 
 **Found by** a model-run check from outside.
 
@@ -19,3 +19,5 @@ A later check showed the same on the stream, for 40 of 40 names. TypeScript gave
 A second model checked the argument, and found that it holds: that test sends just what two recoveries would. The only way out is to refuse every request without the field. That was turned down, since no earlier program could then recover at all, where now it must attach once more.
 
 **A third model's reading.** The argument holds. To prefer the earlier request would break rule 27.7, and to serve both would let two callers trust one lock. The `ABORTED` is true, and no lock is lost. It reaches only requests without `revision`.
+
+**Now.** A request without `revision` is refused, with a message that says what to send. That path was kept only for old programs, and an error at once is better than a lost handle in a recovery. `TestAnAttachWithoutARevisionIsRefusedAndTakesNothing` shows it.

@@ -1,6 +1,6 @@
 # A LockAll can lose the room that it kept, and leave its range
 
-Ids: none (found later). State: open in part.
+Ids: none (found later). State: ended by a changed rule.
 
 **Found by** a model-run reading of the fixes for [false refusals](../undecided-calls.md).
 
@@ -22,3 +22,5 @@ In the second, the new owner [does not believe the limit that the call carries](
 To believe any limit would let a faulty client build a holding whose steps stop its shard. A full fix is to reserve all replacements, and then commit them together.
 
 **Tests.** `TestALockAllThatFittedOnlyByAKeyThatIsRolledBackLeavesNoRange` in `lab/sim/world`. `TestALockAllThatFittedInTwoTablesOnlyByKeysThatAreRolledBackLeavesNoRange` is marked as expected to fail.
+
+**Now.** [Rule 9.4 has changed](../each-owner-judges-its-part.md): a refused `LockAll` may leave a range. The tests above are gone with the kept room.

@@ -199,7 +199,6 @@ export class Txn {
       const { txnId, revision } = await this.#stream.call({ ...first, txn: this.number }, { signals, silenceMs: patienceMs });
       [this.#id, this.#revision] = [txnId, revision || txnId];
       if (first.attach && !txnId) notBegun();
-      else if (first.attach?.keepRevision && revision !== first.attach.revision) this.abandon(new RowlockError('invalid', 'its node has ignored the revision'));
       else if (first.attach) this.#stage = Stage.prepared;
       return revision;
     } catch (err) {

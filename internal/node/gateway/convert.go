@@ -83,9 +83,6 @@ func rangeTo(r rowlock.Range) *pb.Range { return &pb.Range{Lo: keyTo(r.Lo), Hi: 
 
 func setGrant(grant *pb.Grant, g *holder.Grant, granted rowlock.Request, shards int) {
 	*grant = pb.Grant{Cluster: g.Cluster, Entries: uint32(g.Entries), WaitedMs: uint32(g.Waited.Milliseconds()), Truncated: g.Truncated}
-	for i, r := range g.Ranges {
-		grant.Ranges, grant.RangeModes = append(grant.Ranges, rangeTo(r)), append(grant.RangeModes, modes[g.RangeModes[i]])
-	}
 	if !granted.Table.IsSharded() {
 		grant.Fence = g.Fence
 		return
@@ -93,6 +90,23 @@ func setGrant(grant *pb.Grant, g *holder.Grant, granted rowlock.Request, shards 
 	for _, k := range granted.Keys {
 		grant.Fences = append(grant.Fences, cmp.Or(g.Fences[granted.Table.ShardOf(k, shards)], g.Fence))
 	}
+}
+
+// showRanges gives a grant all its ranges if they fit in so many bytes, and otherwise none. It returns how many bytes are left.
+func showRanges(grant *pb.Grant, g *holder.Grant, room int) (left int) {
+	const framing = 40 // the tags and lengths of a range, its mode, and its ends again as integers
+	left = room
+	for _, r := range g.Ranges {
+		left -= framing + r.Lo.Len() + r.Hi.Len()
+	}
+	if left < 0 {
+		grant.RangesOmitted = true
+		return room
+	}
+	for i, r := range g.Ranges {
+		grant.Ranges, grant.RangeModes = append(grant.Ranges, rangeTo(r)), append(grant.RangeModes, modes[g.RangeModes[i]])
+	}
+	return left
 }
 
 // codes is in order, since an error can be of several kinds.

@@ -12,6 +12,13 @@ import (
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
+// An answer must fit the 4 MiB that gRPC's libraries take by default, or a call would seem to fail though it holds its locks.
+// A request has at most 1 MiB, and these bound the two parts of an answer that can be over three times as long.
+const (
+	mostRangeBytes   = 1 << 20 // each grant of a LockAll repeats up to 16 ranges
+	mostShardedPicks = 150_000 // each comes back as an integer, as bytes and with a fence
+)
+
 // A lockRequest is any of the calls for locks.
 type lockRequest interface {
 	GetTxn() string
@@ -46,6 +53,9 @@ func (c *lockCall) requestsFrom(asked lockRequest) ([]rowlock.Request, error) {
 	case *pb.LockRequest:
 		return one(requestFrom(r.Table, r.Sharded, r.Mode, r.Keys...))
 	case *pb.LockAvailableRequest:
+		if r.Sharded && min(int(r.Limit), len(r.Keys)) > mostShardedPicks {
+			return nil, fmt.Errorf("%w: one LockAvailable may take %d keys of a sharded table; lower its limit", rowlock.ErrLimit, mostShardedPicks)
+		}
 		return one(requestFrom(r.Table, r.Sharded, r.Mode, r.Keys...))
 	case *pb.LockTableRequest:
 		return one(requestFrom(r.Table, r.Sharded, r.Mode))
@@ -130,11 +140,13 @@ func (c *lockCall) outcome(spare []*pb.Grant) (grants []*pb.Grant, picked []*pb.
 			grants[i] = new(pb.Grant)
 		}
 	}
+	roomForRanges := mostRangeBytes
 	for i, r := range c.requests {
 		if picks {
 			r.Keys = c.Call.Picked
 		}
 		setGrant(grants[i], c.Call.Grant(i), r, c.Driver.Shards())
+		roomForRanges = showRanges(grants[i], c.Call.Grant(i), roomForRanges)
 		took = took || grants[i].Entries > 0
 	}
 	for _, k := range c.Call.Picked {

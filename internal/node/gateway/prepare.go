@@ -67,10 +67,16 @@ func (g *Gateway) answerAttach(ctx context.Context, r *pb.AttachRequest, at plac
 	return attached, nil
 }
 
+// A late copy of a request without a revision would look like a new recovery, and take the transaction from its own repeat.
+var errNoRevision = fmt.Errorf(`%w: Attach needs a revision: send "revision": "", and then the one that you are told`, rowlock.ErrInvalid)
+
 // attach pays for every shard, since it cannot know which the transaction has.
 func (g *Gateway) attach(ctx context.Context, r *pb.AttachRequest, at place) (*session, error) {
 	if err := wire.CheckName(r.Name); err != nil {
 		return nil, fmt.Errorf("%w: %w", rowlock.ErrInvalid, err)
+	}
+	if r.Revision == nil {
+		return nil, errNoRevision
 	}
 	begin := &pb.BeginRequest{LeaseMs: r.LeaseMs, LockTimeoutMs: r.LockTimeoutMs}
 	return g.begin(ctx, begin, at, func(ctx context.Context, s *session, _ *pb.BeginRequest) (*rowlock.Txn, error) {

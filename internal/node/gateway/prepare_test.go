@@ -16,7 +16,6 @@ import (
 	pb "rowlock/internal/node/gateway/rowlockv1"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
-	"rowlock/lab/suite"
 )
 
 func TestAPreparedTransactionOutlivesItsCallerAndIsAttachedAtAnotherNode(t *testing.T) {
@@ -33,7 +32,7 @@ func TestAPreparedTransactionOutlivesItsCallerAndIsAttachedAtAnotherNode(t *test
 	})
 	wantCode(t, second(first.Release(soon(t), &pb.ReleaseRequest{Txn: begun.Txn})), connect.CodeAborted)
 
-	attached := must(other.Attach(soon(t), &pb.AttachRequest{Name: name, LeaseMs: minute}))(t)
+	attached := must(other.Attach(soon(t), withRevision(t, other, name)))(t)
 	if attached.Id != begun.Id || !held(t, c, table, 1) {
 		t.Fatalf("it was %s and is %s, or its key is free", begun.Id, attached.Id)
 	}
@@ -41,7 +40,7 @@ func TestAPreparedTransactionOutlivesItsCallerAndIsAttachedAtAnotherNode(t *test
 	if must(other.Release(soon(t), &pb.ReleaseRequest{Txn: attached.Txn}))(t); held(t, c, table, 1) {
 		t.Error("its key is still held")
 	}
-	wantCode(t, second(first.Attach(soon(t), &pb.AttachRequest{Name: name})), connect.CodeNotFound)
+	wantCode(t, second(first.Attach(soon(t), &pb.AttachRequest{Name: name, Revision: new("")})), connect.CodeNotFound)
 }
 
 func TestAReleaseFreesPreparedLocksThoughTheLeasesTimerFiresBesideIt(t *testing.T) {
@@ -130,13 +129,14 @@ func TestALateCopyOfAnAttachLeavesTheTransactionToItsRepeat(t *testing.T) {
 	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: namesake}))(t)
 }
 
-func TestALateCopyOfAnAttachWithoutARevisionLeavesTheTransactionToItsRepeat(t *testing.T) {
-	suite.KnownIssue(t)
+// A node could not tell a late copy of such a request from a new recovery.
+func TestAnAttachWithoutARevisionIsRefusedAndTakesNothing(t *testing.T) {
+	t.Parallel()
 	locks, request := sharedLocks(t), &pb.AttachRequest{Name: fmt.Sprint("xid ", newTable()), LeaseMs: minute}
-	must(locks.Prepare(soon(t), &pb.PrepareRequest{Txn: begin(t, locks, minute), Name: request.Name}))(t)
-	repeat := must(locks.Attach(soon(t), request))(t)
-	must(locks.Attach(soon(t), request))(t)
-	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: repeat.Txn}))(t)
+	txn := begin(t, locks, minute)
+	must(locks.Prepare(soon(t), &pb.PrepareRequest{Txn: txn, Name: request.Name}))(t)
+	wantCode(t, second(locks.Attach(soon(t), request)), connect.CodeInvalidArgument)
+	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: txn}))(t)
 }
 
 // Rule 27.6.
@@ -158,8 +158,9 @@ func TestWithTLSOnlyThePreparerOrAnAdminAttaches(t *testing.T) {
 			if _, err := clients["other"].Attach(soon(t), name); !errors.Is(err, rowlock.ErrInvalid) {
 				t.Fatalf("another client's Attach of %q got %v", name, err)
 			}
-			wantCode(t, second(apis["other"].Attach(soon(t), &pb.AttachRequest{Name: name})), connect.CodeInvalidArgument)
-			attached := must(apis[who].Attach(soon(t), &pb.AttachRequest{Name: name, LeaseMs: minute}))(t)
+			request := withRevision(t, apis[who], name)
+			wantCode(t, second(apis["other"].Attach(soon(t), request)), connect.CodeInvalidArgument)
+			attached := must(apis[who].Attach(soon(t), request))(t)
 			must(apis[who].Lock(soon(t), exclusive(attached.Txn, newTable(), 1)))(t)
 			txn := must(clients[who].Attach(soon(t), name))(t)
 			must(txn.Lock(soon(t), rowlock.Table(newTable()), rowlock.Exclusive, rowlock.Int(1)))(t)

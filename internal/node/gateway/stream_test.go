@@ -265,7 +265,7 @@ func TestAStreamRefusesABadCommandAndCarriesOn(t *testing.T) {
 		{Txn: 1, Ints: []int64{1}},
 		{Txn: 1, Request: &pb.Command_RollbackTo{}},
 		{Txn: 1, Request: &pb.Command_Prepare{}},
-		{Txn: 1, Request: &pb.Command_Attach{Attach: &pb.AttachRequest{Name: "not first"}}},
+		{Txn: 1, Request: &pb.Command_Attach{Attach: &pb.AttachRequest{Name: "not first", Revision: new("")}}},
 		{Txn: 2, Begin: &pb.BeginRequest{LeaseMs: 1}},
 	} {
 		s.want(s.send(bad), connect.CodeInvalidArgument)
@@ -418,7 +418,7 @@ func TestASettlementOutlivesItsGateway(t *testing.T) {
 	}))(t)
 
 	s = openStream(t, locksAt(t, cluster.Nodes()[0].HTTP))
-	if attached := s.do(&pb.Command{Txn: 1, Request: &pb.Command_Attach{Attach: &pb.AttachRequest{Name: "night", LeaseMs: minute}}}); attached.TxnId != id || !held(t, c, table, 5) {
+	if attached := s.do(&pb.Command{Txn: 1, Request: &pb.Command_Attach{Attach: &pb.AttachRequest{Name: "night", LeaseMs: minute, Revision: &id}}}); attached.TxnId != id || !held(t, c, table, 5) {
 		t.Fatalf("it was %s and is %s, or its key is free", id, attached.TxnId)
 	}
 	if after := settle(rows); len(before.Ranges) != 1 || len(after.Ranges) != 1 || after.Ranges[0].Lo.GetInt() != 0 {

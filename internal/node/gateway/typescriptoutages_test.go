@@ -73,7 +73,7 @@ func TestTypeScriptsBackgroundReleaseGoesOnAfterATryWhoseAnswerIsLost(t *testing
 		console.log('ok');`)
 }
 
-func TestTypeScriptsBackgroundReleaseSparesANamesakeAtANodeThatIgnoresRevisions(t *testing.T) {
+func TestTypeScriptsBackgroundReleaseSparesANamesake(t *testing.T) {
 	t.Parallel()
 	balanced(t, []int{0}, `
 		const txn = await client.begin({ leaseMs }), other = new Client(nodes), { stream } = txn, { call } = Object.getPrototypeOf(stream);
@@ -82,9 +82,7 @@ func TestTypeScriptsBackgroundReleaseSparesANamesakeAtANodeThatIgnoresRevisions(
 		await (await other.begin({ leaseMs })).prepare('xid ' + table);
 		await txn.release().catch(() => {});
 		await new Promise((resolve) => {
-		  stream.call = ({ attach, ...rest }, limits) => attach
-		    ? call.call(stream, { ...rest, attach: { name: attach.name, leaseMs } }, limits)
-		    : call.call(stream, rest, limits).finally(resolve);
+		  stream.call = (command, limits) => call.call(stream, command, limits).finally(() => command.attach && resolve());
 		});
 		console.log(await other.attach('xid ' + table, { leaseMs }).then((namesake) => namesake.release()).then(() => 'ok', String));`)
 }
