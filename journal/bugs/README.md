@@ -344,6 +344,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A transaction passed a sharded table's limit while that was rising](a-rising-limit-was-passed.md) |
 |  | [A LockAvailable that a limit had cut short looked complete](a-truncated-lockavailable-looked-complete.md) |
 |  | [A stock gRPC client misread two answers](a-stock-grpc-client-misread-two-answers.md) |
 |  | [A shadow that a move had carried needed nothing, and so hid a cycle](a-carried-shadow-needed-nothing.md) |

@@ -193,3 +193,32 @@ func TestACallIsCountedAgainIfTheLimitHasFallenSinceItsCount(t *testing.T) {
 		t.Errorf("the only call, for 2 keys under a limit of 5: %v", outcome)
 	}
 }
+
+// Rule 9.6. One owner has heard that the limit has risen from 2 to 4, and queues a call for four keys.
+// Another has not, and refuses the guess of a later call for one key, which is then counted.
+func TestARisingLimitAdmitsNoMoreThanItself(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	shards := d.apart(2)
+	d.setLimits(held.Limits{Budget: 2})
+	d.etcd.shards[shards[0]].owner.node.Owner.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: 4} })
+	x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	var four []keyspace.Key
+	for _, k := range consecutive(0, 2000) {
+		if spread.ShardOf(k, 64) == shards[0] && len(four) < 4 {
+			four = append(four, k)
+		}
+	}
+	d.do(inWay, lockAllOf(exclusively(spread, four[:1])))
+	_, ofFour := x.launch(lockAllOf(exclusively(spread, four)))
+	d.run(20 * time.Millisecond)
+	_, ofOne := x.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(shards[1], 0)})))
+	d.run(20 * time.Millisecond)
+	d.setLimits(held.Limits{Budget: 4})
+	inWay.release()
+	d.run(time.Second)
+	entries := d.entriesIn(shards[0], x, spread) + d.entriesIn(shards[1], x, spread)
+	if entries > 4 || *ofFour != nil && *ofOne != nil {
+		t.Errorf("%d keys are held; the call for four: %v; the call for one: %v", entries, *ofFour, *ofOne)
+	}
+}

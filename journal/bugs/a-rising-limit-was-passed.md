@@ -1,0 +1,15 @@
+# A transaction passed a sharded table's limit while that was rising
+
+Ids: none (found later). State: fixed.
+
+**Found by** the simulator, in seed 700304407 at b8a2a260: five keys under a limit that had just risen from 2 to 4.
+
+**Cause.** A client counts its open calls once an owner has refused a guess. It left out of that count each call whose guess was over the limit that the refusal named, since that call was sure to be refused too.
+But owners learn of a new limit at different moments. Another owner granted the call that had been left out, and the counted calls took the same room.
+
+**Fix.** To leave a call out now binds it: the call gives its parts back, and is counted in its turn. Until its owners have heard that, its keys count as being withdrawn.
+That replaces an earlier repair, by which each answer to a `TRY` carried the owner's limit. It had missed answers that were still on their way, and calls that wait. The field is gone from the protocol.
+
+**Another option.** To count such a call in would refuse others for keys that are about to be refused themselves.
+
+**Test.** `TestARisingLimitAdmitsNoMoreThanItself` in `lab/sim/world`.
