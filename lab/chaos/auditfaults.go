@@ -273,7 +273,7 @@ func (a audit) restore(b *blow) func() error {
 				err = errors.Join(err, os.RemoveAll(n.Dir))
 			}
 			// The checker wants fences to rise all the same: the margin is far more than an audit's faults use up.
-			return errors.Join(err, a.command("restore", a.backup(), "--no-storage-keeps-fences", "--dir", a.cluster.Nodes()[0].Dir))
+			return errors.Join(err, a.command("restore", a.backup(), "--no-storage-keeps-fences", "--closed", "--dir", a.cluster.Nodes()[0].Dir))
 		})
 		if err = errors.Join(err, a.cluster.Init(ctx), a.cluster.WaitReady(ctx)); err != nil {
 			return err

@@ -43,6 +43,9 @@ func TestMain(m *testing.M) {
 // quietKinds leave every process running, and most of the network whole.
 var quietKinds = []string{"slow-disks", "stall-disks", "stall-etcd", "lose-packets", "dead-port"}
 
+// preparedKinds stop so much of the cluster, for so long, that a short run says little on the other promises.
+var preparedKinds = []string{"isolate-holders", "kill-holders", "kill-coordinators", "cut-power", "stop-cluster", "close-cluster"}
+
 // keptIfFailed returns a folder for a run. The same seed does not give the same history twice, so one that broke a promise must not be lost.
 func keptIfFailed(t *testing.T) string {
 	dir, err := os.MkdirTemp("", "rowlock-chaos-")
@@ -78,7 +81,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 1, Live: io.Discard,
-		Kinds: slices.DeleteFunc(Kinds(), func(k string) bool { return slices.Contains(quietKinds, k) }),
+		Kinds: slices.DeleteFunc(Kinds(), func(k string) bool { return slices.Contains(quietKinds, k) || slices.Contains(preparedKinds, k) }),
 		Nodes: 5, Clients: 2, Shards: 16, Rate: 400, Faults: 12, Gap: time.Second, Stalls: 2 * time.Second})
 	if err != nil {
 		t.Fatal(err)
@@ -91,6 +94,25 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		if v.Evidence == 0 && check.Promise(promise) != check.LossReported {
 			t.Errorf("the run says nothing on %q:\n%v", v.Promise, r)
 		}
+	}
+}
+
+func TestPreparedLocksGoToNoRival(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	for _, kind := range preparedKinds {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 1, Live: io.Discard, Kinds: []string{kind},
+				Nodes: 5, Clients: 2, Shards: 16, Rate: 200, Faults: 2, Gap: 3 * time.Second, Stalls: 2 * time.Second})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !r.Held() || kind == "cut-power" && r.Recoveries == 0 {
+				t.Fatal(r)
+			}
+			t.Logf("%d prepared transactions, and %d recoveries", r.Report.Verdicts[check.KeptPrepared].Evidence, r.Recoveries)
+		})
 	}
 }
 

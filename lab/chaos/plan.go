@@ -59,6 +59,12 @@ var kinds = []kind{
 	{"stall-etcd", 2, anyNode, 1000 * ms, 6000 * ms, (*run).stallEtcd},
 	{"lose-packets", 3, anyNode, 1000 * ms, 6000 * ms, (*run).losePackets},
 	{"dead-port", 3, anyNode, 500 * ms, 6000 * ms, (*run).deadPort},
+	{"isolate-holders", 4, anyNode, 500 * ms, 5000 * ms, (*run).isolateHolders},
+	{"kill-holders", 2, anyNode, 10 * ms, 2000 * ms, (*run).killHolders},
+	{"kill-coordinators", 2, anyNode, 10 * ms, 2000 * ms, (*run).killCoordinators},
+	{"cut-power", 1, anyNode, 10 * ms, 1000 * ms, (*run).cutPower},
+	{"stop-cluster", 1, anyNode, 10 * ms, 1000 * ms, (*run).stopCluster},
+	{"close-cluster", 2, anyNode, 10 * ms, 8000 * ms, (*run).closeCluster},
 }
 
 // zonedKinds are dealt only to a cluster that can lose a zone.
@@ -89,7 +95,7 @@ type step struct {
 }
 
 // plan draws the faults from the seed. They are dealt from a shuffled deck, so that a short run meets many kinds.
-// The last node and the first client are never killed: whatever they leak is still there at the end.
+// The first client is never killed, and the last node only together with others: whatever they leak is still there at the end.
 func (c Config) plan() ([]step, error) {
 	r := rand.New(rand.NewPCG(c.Seed, 0))
 	var deck []kind

@@ -106,6 +106,10 @@ func stopGently(ctx context.Context, cluster *local.Cluster, node int) error {
 	if err := cluster.Signal(node, syscall.SIGTERM); err != nil {
 		return err
 	}
+	return awaitEnd(ctx, ended)
+}
+
+func awaitEnd(ctx context.Context, ended <-chan struct{}) error {
 	select {
 	case <-ended:
 		return nil

@@ -59,7 +59,7 @@ func (r *run) watch(ctx context.Context) {
 	}
 }
 
-// checkRecovery requires that, with no operator, every shard grants again and then keeps nothing.
+// checkRecovery requires that, with no operator but the database, every shard grants again and then keeps nothing.
 func (r *run) checkRecovery() {
 	ctx, cancel := context.WithTimeout(r.ctx, recovery)
 	defer cancel()
@@ -67,6 +67,7 @@ func (r *run) checkRecovery() {
 		r.problem("after the faults: %v", err)
 		return
 	}
+	r.stopDatabase()
 	if err := errors.Join(r.finishPrepared(ctx), lockEverything(ctx, r.cluster.Seeds(), r.cluster.Certs("client"))); err != nil {
 		r.problem("after the faults: %v", err)
 		return
@@ -104,7 +105,7 @@ func (r *run) finishPrepared(ctx context.Context) error {
 		if err == nil {
 			err = txn.Release(ctx)
 		}
-		// Those two are for one that was cut short, or has lost a shard with its standby.
+		// Those two are for the remains of one whose Prepare or Release was cut short, or that was decided before it lost a shard.
 		if err != nil && !errors.Is(err, rowlock.ErrAborted) && !errors.Is(err, rowlock.ErrNotFound) {
 			return fmt.Errorf("finishing %q: %w", prepared.Name, err)
 		}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/node/api"
@@ -63,10 +64,14 @@ type run struct {
 	seeds                  int      // how many of the first nodes the clients are told of; all, if 0
 	owners                 sync.Map // of *sync.Mutex
 
-	mu     sync.Mutex
-	pids   map[string]int // of each host's latest process
-	second Second
-	result Result
+	stopDatabase     func()
+	closedByOperator atomic.Bool
+
+	mu         sync.Mutex
+	nodeStarts int
+	pids       map[string]int // of each host's latest process
+	second     Second
+	result     Result
 }
 
 func nodeName(i int) string { return "n" + strconv.Itoa(i) }
@@ -156,7 +161,12 @@ func (r *run) startCluster(setup local.Config, settings history.Settings) (err e
 	defer cancel()
 	setup.Binary, setup.Dir, setup.Env, setup.Nodes, setup.Shards, setup.Budget = r.Binary, r.Dir, r.Env, r.Nodes, r.Shards, r.Budget
 	setup.Zones = r.Zones
-	setup.Started = func(n local.Node) { r.notePID(n.Name, n.PID) }
+	setup.Started = func(n local.Node) {
+		r.notePID(n.Name, n.PID)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.nodeStarts++
+	}
 	if r.cluster, err = local.Start(ctx, setup); err != nil {
 		return err
 	}

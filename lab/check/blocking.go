@@ -181,7 +181,7 @@ func (c *Checker) judgeBlocked(k *call, wait period, promise Promise, how string
 // judgeNamed requires that the holder whom k's error names can have been in its way.
 func (c *Checker) judgeNamed(k *call, wait period) {
 	for b := range k.partBlockers {
-		if b.txn.id == k.answer.More().Holder {
+		if named := k.answer.More().Holder; b.txn.id == named || b.txn.id == c.recoveries.actsFor[named] {
 			return
 		}
 	}

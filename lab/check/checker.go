@@ -72,6 +72,7 @@ type Checker struct {
 	causes causes // only of a strict history
 
 	withdrawals withdrawals
+	recoveries  recoveries
 	noEtcd      map[int]clock.Time // by shard: when its owner was last seen without etcd
 
 	agenda                 agenda.Agenda[clock.Time, func()] // judgements that wait for every event that could come before some instant
@@ -105,6 +106,7 @@ func New(config Config) *Checker {
 		tables: map[keyspace.Table]*table{},
 
 		withdrawals: withdrawals{},
+		recoveries:  recoveries{ended: map[history.TxnID]clock.Time{}, actsFor: map[history.TxnID]history.TxnID{}},
 		noEtcd:      map[int]clock.Time{},
 	}
 }
@@ -115,7 +117,7 @@ func (c *Checker) Add(e *history.Event) {
 	c.report.count(e)
 	c.gates.note(e)
 	t := c.txns[e.Txn]
-	if t != nil && !c.notePhase(t, e) {
+	if c.recoveries.note(e) || t != nil && !c.notePhase(t, e) {
 		return
 	}
 	if c.config.Strict {

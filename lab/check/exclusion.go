@@ -113,6 +113,7 @@ func (c *Checker) overtaken(first, second *call, span keyspace.Range) {
 	if t.overtake == nil || at < t.overtake.at {
 		t.overtake = &overtake{at: at, span: span, proof: [4]*history.Event{first.ask, first.answer, second.ask, second.answer}}
 		c.checkTrust(t)
+		c.checkKeptPrepared(t, t.overtake)
 	}
 }
 

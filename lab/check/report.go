@@ -32,6 +32,7 @@ const (
 	OtherKeys
 	RealYield
 	TimelyYield
+	KeptPrepared
 
 	// Only a strict history has a verdict on these.
 	AbortCause
@@ -101,6 +102,7 @@ func newReport(strict bool) Report {
 		OtherKeys:    {Promise: "a long wait holds up nobody on its other keys", Unit: "calls granted at once beside one"},
 		RealYield:    {Promise: "a yield was allowed, stuck and in someone's way", Unit: "yields"},
 		TimelyYield:  {Promise: "a yield that is due comes within 1 s", Unit: "yields to an idle holder"},
+		KeptPrepared: {Promise: "a prepared lock never goes to a rival", Unit: "prepared transactions"},
 		AbortCause:   {Promise: "only a fault of its own client or shards aborts anyone", Unit: "transactions"},
 		RefusalCause: {Promise: "a call is refused only for a reason", Unit: "calls for locks"},
 		NeverWaits:   {Promise: "TryLock and LockAvailable never wait", Unit: "such calls"},

@@ -19,7 +19,7 @@ var (
 	promises = map[string]Promise{"exclusion": Exclusion, "bound": Bound, "smallest": Smallest, "outside": Outside,
 		"broken": Broken, "victim": RealVictim, "one": OneVictim, "freed": Freed, "loss": LossReported, "fences": Fences,
 		"passing": Passing, "other": OtherKeys, "yield": RealYield, "late": TimelyYield,
-		"abort": AbortCause, "refusal": RefusalCause, "nowait": NeverWaits, "scene": Scenes, "survival": Survival}
+		"abort": AbortCause, "refusal": RefusalCause, "nowait": NeverWaits, "scene": Scenes, "survival": Survival, "prepared": KeptPrepared}
 	kinds = map[string]history.Kind{"ask": history.Ask, "got": history.Answer, "fails": history.Answer,
 		"err": history.Checked, "validate": history.Verified, "release": history.Release, "released": history.Released,
 		"unlock": history.Unlock, "unlocked": history.Unlocked,

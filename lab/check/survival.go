@@ -80,10 +80,12 @@ func (f *fault) takesAnyOf(shards []int) bool {
 }
 
 func (c *Checker) judgeAbort(t *txn, e *history.Event) {
-	life, needsClient := period{t.began, e.At.Latest}, e.More().Phase != history.Attached
+	if t.isUndecidedAt(e.At.Latest) {
+		return // see judgePreparedAbort
+	}
+	life := period{t.began, e.At.Latest}
 	cause := func(f *fault) bool {
-		return f.takesAnyOf(t.shards) && !slices.Contains(t.outlives, f) || needsClient && f.strikesClient(t.host, t.via) ||
-			c.mayHaveLostAwaited(t, f, life.to)
+		return f.takesAnyOf(t.shards) && !slices.Contains(t.outlives, f) || f.strikesClient(t.host, t.via) || c.mayHaveLostAwaited(t, f, life.to)
 	}
 	if c.causes.during(life, cause) {
 		return
@@ -92,5 +94,8 @@ func (c *Checker) judgeAbort(t *txn, e *history.Event) {
 	if len(t.outlives) > 0 {
 		promise, why = Survival, why+", though it was mirrored before "+t.outlives[len(t.outlives)-1].note
 	}
-	c.accuse(promise, why, func() bool { return c.causes.starved(life, harmfulStarvation) }, e)
+	c.accuse(promise, why, func() bool {
+		takenByRecovery := t.preparing && c.recoveries.ended[t.id] >= t.takenAt
+		return takenByRecovery || c.causes.starved(life, harmfulStarvation)
+	}, e)
 }

@@ -18,7 +18,22 @@ const (
 	Prepared  Phase = "prepared"  // it has returned nil
 	Attached  Phase = "attached"  // Attach has returned. ErrNotFound counts as ErrAborted
 	Displaced Phase = "displaced" // what the earlier client's Err, or else its Release, returned after that
+	Decided   Phase = "decided"   // it is about to leave the database's log, so no recovery will lock its rows again
 )
+
+// A database's recovery notes these, from its own source, for each transaction that is undecided while the cluster is closed.
+const (
+	Relocking Phase = "relocking" // it has lost locks, and Details.Holder is about to ask for them in its name
+	Recovered Phase = "recovered" // Relock has returned, and may have taken it from its client
+)
+
+// NoteRecovery records one of those.
+func (w *Writer) NoteRecovery(txn TxnID, phase Phase, holder TxnID) {
+	w.Add(&Event{Kind: Verified, Txn: txn, Details: &Details{Phase: phase, Holder: holder}})
+}
+
+// NoteDecided records that phase.
+func (t *Txn) NoteDecided() { t.notePhase(Decided, clock.Now(), nil) }
 
 func (t *Txn) notePhase(phase Phase, called clock.Time, err error) {
 	t.mu.Lock()
@@ -61,6 +76,6 @@ func (t *Txn) AttachTo(ctx context.Context, r *Recorder, name string) (*Txn, err
 	}
 	t.notePhase(Displaced, called, err)
 	heir := r.wrap(txn, Terms{})
-	heir.calls, heir.durable = t.calls, t.durable
+	heir.id, heir.calls, heir.durable = t.id, t.calls, t.durable // a recovery may have given it another id
 	return heir, nil
 }

@@ -65,14 +65,23 @@ type ownKeys struct {
 // lock reports whether txn was granted so many new keys.
 func (k *ownKeys) lock(ctx context.Context, txn *history.Txn, r *rand.Rand, keys int) bool {
 	for range keys {
-		call := history.Call{Table: k.table + keyspace.Table(r.IntN(durableTables)), Mode: keyspace.Exclusive,
-			Keys: []keyspace.Key{keyspace.Int(r.Int64N(math.MaxInt64))}}
-		k.calls = append(k.calls, call)
-		if _, err := txn.Do(ctx, call); err != nil {
+		if !k.ask(ctx, txn, k.draw(r)) {
 			return false
 		}
 	}
 	return true
+}
+
+func (k *ownKeys) draw(r *rand.Rand) history.Call {
+	return history.Call{Table: k.table + keyspace.Table(r.IntN(durableTables)), Mode: keyspace.Exclusive,
+		Keys: []keyspace.Key{keyspace.Int(r.Int64N(math.MaxInt64))}}
+}
+
+// ask reports whether txn was granted the call.
+func (k *ownKeys) ask(ctx context.Context, txn *history.Txn, call history.Call) bool {
+	k.calls = append(k.calls, call)
+	_, err := txn.Do(ctx, call)
+	return err == nil
 }
 
 // contest has rivals try the keys at random, for so long.

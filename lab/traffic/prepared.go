@@ -2,7 +2,6 @@ package traffic
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -21,6 +20,7 @@ type preparer struct {
 	options []rowlock.Option
 	network *network
 	out     *history.Writer
+	log     undecidedLog
 }
 
 func (w preparer) Run(ctx context.Context, env *workload.Env) {
@@ -37,9 +37,16 @@ func (w preparer) play(ctx context.Context, heir *history.Recorder, r *rand.Rand
 	first := history.NewRecorder(client, w.out)
 	defer first.Close()
 	txn, keys := first.BeginWith(history.Options{}), ownKeys{table: firstDurable + durableTables}
-	name := fmt.Sprint("transfer ", txn.ID())
-	if !keys.lock(ctx, txn, r, 3) || txn.Prepare(ctx, name) != nil {
+	if !keys.lock(ctx, txn, r, 3) {
 		_ = txn.Release(ctx)
+		return
+	}
+	later := keys.draw(r) // which the heir locks
+	u := describeUndecided(txn, append(slices.Clip(keys.calls), later))
+	must(w.log.add(u))
+	if txn.Prepare(ctx, u.name()) != nil {
+		_ = txn.Release(ctx) // first, since a recovery may be waiting for these keys
+		must(w.log.decide(u))
 		return
 	}
 	switch r.IntN(3) {
@@ -49,14 +56,43 @@ func (w preparer) play(ctx context.Context, heir *history.Recorder, r *rand.Rand
 		die()
 	}
 	keys.contest(ctx, heir, r, workload.Evenly(r, 0, 4*time.Second))
-	if txn, err = txn.AttachTo(ctx, heir, name); err != nil {
+	if txn = attach(ctx, txn, heir, u.name(), keys); txn == nil {
 		return
 	}
-	keys.lock(ctx, txn, r, 1)
+	keys.ask(ctx, txn, later)
 	try(ctx, heir, keys.calls...)
 	_ = txn.Validate(ctx)
+	txn.NoteDecided()
+	must(w.log.decide(u))
 	if txn.Release(ctx) == nil {
 		try(ctx, heir, keys.calls...)
+	}
+}
+
+// attach returns nil once ctx has ended. A transaction that has lost its locks comes back with the recovery, and until then rivals keep trying.
+func attach(ctx context.Context, txn *history.Txn, heir *history.Recorder, name string, keys ownKeys) *history.Txn {
+	for ; ctx.Err() == nil; workload.Sleep(ctx, 100*ms) {
+		if attached, err := txn.AttachTo(ctx, heir, name); err == nil {
+			return attached
+		}
+		try(ctx, heir, keys.calls...)
+	}
+	return nil
+}
+
+func describeUndecided(txn *history.Txn, calls []history.Call) undecided {
+	u := undecided{ID: history.TxnID(txn.ID())}
+	for _, call := range calls {
+		key, _ := call.Keys[0].Int()
+		u.Rows = append(u.Rows, row{call.Table, key})
+	}
+	return u
+}
+
+// must ends a client whose log has failed, since its history could no longer be judged.
+func must(err error) {
+	if err != nil {
+		panic(err)
 	}
 }
 

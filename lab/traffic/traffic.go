@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -94,6 +95,8 @@ func (t Client) Settings() history.Settings {
 	}
 	return s
 }
+
+func (t Client) log() undecidedLog { return logBeside(filepath.Dir(t.Path)) }
 
 // Record runs the traffic, writes its history, and prints a Progress as a line of JSON each second.
 func (t Client) Record(ctx context.Context, progress io.Writer) (err error) {
@@ -208,7 +211,7 @@ func (t Client) load(length time.Duration, shards int, out *history.Writer) work
 	callers := 4 + int(t.Rate/1000)/max(t.Parts, 1)
 	if !t.NoTraps {
 		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, mixedTangle{callers, t.Shards != 0}, tableLocks{t.Shards != 0}, queues{},
-			durables{lanes: 2}, preparer{t.Seeds, t.Options.list(), new(network), out})
+			durables{lanes: 2}, preparer{t.Seeds, t.Options.list(), new(network), out, t.log()})
 	}
 	if t.Shards != 0 {
 		spread := workload.Day(t.Rate/20, t.Tables)
