@@ -68,6 +68,9 @@ func (c *clerk) run(ctx context.Context) error {
 		return err
 	}
 	defer hangUp()
+	if err := l.Recover(ctx); err != nil {
+		return err
+	}
 	servers, err := c.connect(ctx, nil)
 	if err != nil {
 		return err

@@ -27,7 +27,7 @@ const (
 // everyFault is one round.
 var everyFault = []string{
 	"pause the settlement", "kill a database", "kill an owner", "pause an owner", "pause a database",
-	"pause a writer", "pause undecided", "kill undecided", "kill decided", "kill the settlement",
+	"pause a writer", "pause undecided", "kill undecided", "kill decided", "kill the settlement", "cut the power",
 }
 
 // Each fault returns once what it harmed runs again.
@@ -39,6 +39,7 @@ var faults = map[string]func(*harness, context.Context) error{
 	"pause when prepared":  trapped(0, syscall.SIGSTOP, beforeDecision, "with the settlement prepared, but not decided"),
 	"kill undecided":       trapped(0, syscall.SIGKILL, beforeDecision, "with the settlement prepared, but not decided"),
 	"kill decided":         trapped(1, syscall.SIGKILL, afterDecision, "with a transfer committed on one server of two"),
+	"cut the power":        (*harness).cutPower,
 	"kill an owner":        func(h *harness, ctx context.Context) error { return h.harmOwner(ctx, 0, syscall.SIGKILL) },
 	"pause an owner":       func(h *harness, ctx context.Context) error { return h.harmOwner(ctx, 1, syscall.SIGSTOP) },
 	"kill a database": func(h *harness, ctx context.Context) error {
@@ -71,6 +72,26 @@ func trapped(number int, signal syscall.Signal, before, moment string) func(*har
 		time.Sleep(pause)
 		return p.Process.Signal(syscall.SIGCONT)
 	}
+}
+
+// cutPower kills the settlement's process between its two phases, with every lock node and every database.
+// The other processes stay, so their transfers are waiting when the nodes are back, before any recovery has begun.
+func (h *harness) cutPower(ctx context.Context) error {
+	p := h.processes[0]
+	_ = json.NewEncoder(p.input).Encode(trap{Before: afterDecision, Signal: syscall.SIGKILL})
+	if <-p.events != "trapped" {
+		return nil // it has failed, and so has the run
+	}
+	<-p.events
+	h.say("the power is cut at process 0, the lock nodes and the databases, with the settlement committed on one server of three")
+	if err := h.restartServers(ctx); err != nil {
+		return err
+	}
+	if err := h.startClerk(ctx, 0); err != nil || h.cluster == nil {
+		return err
+	}
+	h.say("process 0 has locked the settlement's accounts again, and reopened the cluster")
+	return h.cluster.WaitReady(ctx)
 }
 
 // harmOwner kills or pauses the lock node that owns one database's accounts, until another has taken over.

@@ -14,6 +14,7 @@ import (
 
 // A ledger is books.Books, or native.
 type ledger interface {
+	Recover(ctx context.Context) error
 	Transfer(ctx context.Context, name string, from, to, amount int64) error
 	Pay(ctx context.Context, name string, from, to, amount int64) error
 	Settle(ctx context.Context, name string, last, interest int64) error
@@ -22,6 +23,9 @@ type ledger interface {
 // native is the same ledger without rowlock, as one would write it: each UPDATE takes its server's own row lock.
 // It needs no fences, and is as correct. But only lock_timeout ends a deadlock that spans two servers.
 type native struct{ servers twophase.Servers }
+
+// Recover has nothing to do, since each server brings back the row locks of its prepared parts.
+func (native) Recover(context.Context) error { return nil }
 
 func (n native) Transfer(ctx context.Context, name string, from, to, amount int64) error {
 	return n.run(ctx, name, from, func(tx *twophase.Tx) error {

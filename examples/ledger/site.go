@@ -14,6 +14,7 @@ import (
 	"rowlock"
 	"rowlock/examples/ledger/books"
 	"rowlock/examples/ledger/twophase"
+	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
 	"rowlock/lab/peer"
@@ -105,6 +106,33 @@ func (s *site) startCluster(ctx context.Context) error {
 		s.Seeds = s.cluster.Seeds()
 	}
 	return err
+}
+
+// restartServers kills every lock node and every database, and returns once the databases and the coordinators are back.
+func (s *site) restartServers(ctx context.Context) error {
+	if s.cluster != nil {
+		if err := s.cluster.KillAll(); err != nil { // each starts again by itself
+			return err
+		}
+	}
+	for _, server := range s.postgres {
+		server.Kill()
+	}
+	for _, server := range s.postgres {
+		if err := server.Start(ctx); err != nil {
+			return err
+		}
+	}
+	for _, pool := range s.servers {
+		pool.Reset()
+	}
+	for s.cluster != nil && ctx.Err() == nil {
+		if status, _ := (api.Client{}).Quorum(ctx, s.Seeds[0]); status.Quorum {
+			break
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return ctx.Err()
 }
 
 func (s *site) close() {

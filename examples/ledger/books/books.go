@@ -13,7 +13,6 @@ import (
 	"context"
 	_ "embed"
 	"errors"
-	"fmt"
 	"math"
 
 	"github.com/jackc/pgx/v5"
@@ -24,7 +23,7 @@ import (
 	"rowlock/pgfence"
 )
 
-// Schema creates the table of accounts on one server. Accounts.Install must follow.
+// Schema creates the tables of one server. Accounts.Install must follow.
 //
 //go:embed schema.sql
 var Schema string
@@ -129,7 +128,8 @@ func (b Books) debit(ctx context.Context, txn *rowlock.Txn, id, amount int64) (r
 // there are, rowlock soon holds them as one range for each server, and accounts above last stay free.
 //
 // Its locks are prepared under name before any server prepares. If the process dies after that, they stay until Settle is called again
-// with that name. So no payment into those accounts gets ahead of the recovery. After an error they may stay too, so call it again.
+// with that name, also through a power cut (see [Books.Recover]). So no payment into those accounts gets ahead of the recovery.
+// After an error they may stay too, so call it again.
 func (b Books) Settle(ctx context.Context, name string, last, interest int64) error {
 	if last < 0 || interest < 0 || interest > math.MaxInt64/max(last, 1) {
 		return errors.New("a settlement's last account and interest cannot be negative, and their product must fit in 64 bits")
@@ -143,9 +143,11 @@ func (b Books) Settle(ctx context.Context, name string, last, interest int64) er
 		// Run repeats nothing after Prepare, since another process may have finished it. Here that is safe: a name commits only once.
 		err := b.trySettling(ctx, name, last, interest)
 		if _, unreleased := errors.AsType[*rowlock.ReleaseError](err); err == nil || unreleased { // no lease ends prepared locks
+			_ = b.forget(ctx, name) // or else finish does, which takes longer
 			return pgfence.Run(ctx, b.Locks, finish)
 		}
-		if !twophase.Transient(err) || ctx.Err() != nil {
+		lostLocks := errors.Is(err, rowlock.ErrAborted) || errors.Is(err, rowlock.ErrUnavailable)
+		if !twophase.Transient(err) && !lostLocks || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -191,28 +193,14 @@ func (b Books) trySettling(ctx context.Context, name string, last, interest int6
 		if err := servers.Wait(); err != nil {
 			return err
 		}
-		return txn.Prepare(ctx, name) // which validates too
+		if err := txn.Prepare(ctx, name); err != nil {
+			return err
+		}
+		if err := b.remember(ctx, name, last); err != nil {
+			return err
+		}
+		return txn.Validate(ctx) // a recovery just before now would have missed it
 	})
-}
-
-// finishEarlier decides what an earlier attempt at the work has left undecided, and only then frees that attempt's locks.
-func (b Books) finishEarlier(ctx context.Context, name string) error {
-	earlier, err := b.Locks.Attach(ctx, name)
-	if errors.Is(err, rowlock.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	for server := range b.Servers {
-		committed, rolledBack, err := b.Servers.Recover(ctx, server, 0)
-		if b.Recovered != nil {
-			b.Recovered(committed, rolledBack)
-		}
-		if err != nil {
-			return fmt.Errorf("%w: %w", rowlock.ErrAborted, err) // so Run attaches again
-		}
-	}
-	return earlier.Release(ctx)
 }
 
 // rows are accounts of one server, as they were read under a lock.
@@ -253,10 +241,6 @@ func (r rows) write(batch *pgx.Batch) {
 // run calls f and commits, until that has succeeded or cannot. The commit is decided on the server of account home.
 func (b Books) run(ctx context.Context, name string, home int64, f func(context.Context, *rowlock.Txn, *twophase.Tx) error) error {
 	return pgfence.Run(ctx, b.Locks, func(ctx context.Context, txn *rowlock.Txn) error {
-		err := b.Servers.Do(ctx, name, ServerOf(home, len(b.Servers)), func(tx *twophase.Tx) error { return f(ctx, txn, tx) })
-		if twophase.Transient(err) {
-			return fmt.Errorf("%w: %w", rowlock.ErrAborted, err) // so Run tries again
-		}
-		return err
+		return again(b.Servers.Do(ctx, name, ServerOf(home, len(b.Servers)), func(tx *twophase.Tx) error { return f(ctx, txn, tx) }))
 	}, append([]rowlock.TxnOption{rowlock.WithLabel(name)}, b.Options...)...)
 }
