@@ -6,12 +6,17 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 // An operator runs commands against one node.
@@ -95,4 +100,72 @@ func TestRestoreStartsClosedWhenTold(t *testing.T) {
 	o.run("lock 7 1\n", "the cluster is closed", "shell")
 	o.run("", "the cluster is open", "reopen", o.run("", "", "close"))
 	o.run("lock 7 1\n", "granted", "shell")
+}
+
+func TestUpAfterAKillSaysWhatToTypeOnlyIfItHadPrepared(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux ends a child with its parent")
+	}
+	dir := t.TempDir()
+	// start returns what "up" has printed once cluster.json is there, and a function that kills it.
+	start := func() (_ operator, printed string, kill func()) {
+		out, err := os.Create(filepath.Join(t.TempDir(), "out"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer out.Close()
+		up := upProcess{exec.Command(localtest.Binary(t), "up", "--nodes", "3", "--shards", "4", "--dir", dir), t, dir}
+		up.Stdout, up.Stderr = out, t.Output()
+		if err := up.Start(); err != nil {
+			t.Fatal(err)
+		}
+		kill = sync.OnceFunc(func() {
+			up.Process.Kill()
+			up.Wait()
+			localtest.Eventually(t, "the nodes are gone", func() bool { return !slices.ContainsFunc(up.nodes(), listens) })
+		})
+		t.Cleanup(kill)
+		localtest.Eventually(t, "up has spoken", func() bool {
+			text, _ := os.ReadFile(out.Name())
+			printed = string(text)
+			return printed != ""
+		})
+		return operator{t, up.nodes()[0]}, printed, kill
+	}
+	o, _, kill := start()
+	o.run("lock 7 1\n", "granted", "shell")
+	kill()
+	o, printed, kill := start()
+	if strings.Contains(printed, "reopen") {
+		t.Errorf("a cluster that has never prepared says %s", printed)
+	}
+	o.run("lock 7 1\nprepare xid\n", "prepared", "shell")
+	kill()
+	o, printed, _ = start()
+	typeAdvice(t, printed)
+	o.run("lock 7 1\n", "granted", "shell")
+}
+
+// typeAdvice runs the command that a text advises.
+func typeAdvice(t *testing.T, text string) {
+	t.Helper()
+	advice := regexp.MustCompile(`rowlock reopen .*?\)`).FindString(text)
+	shell := exec.Command("sh", "-c", strings.ReplaceAll(advice, "rowlock ", localtest.Binary(t)+" "))
+	if out, err := shell.CombinedOutput(); err != nil || advice == "" {
+		t.Fatalf("the advice in %q fails with %v: %s", text, err, out)
+	}
+}
+
+func TestABackupOfAClusterThatHasPreparedStartsClosed(t *testing.T) {
+	t.Parallel()
+	o := operator{t, localtest.Start(t, local.Config{Shards: 2}).Nodes()[0]}
+	if backup := o.run("", "", "backup"); strings.Contains(backup, "closed") {
+		t.Errorf("before any Prepare, the backup is %s", backup)
+	}
+	o.run("lock 7 1\nprepare xid\nrelease\n", "released", "shell")
+	dir := t.TempDir()
+	o.run("", "will start closed", "restore", fileWith(t, o.run("", "", "backup")), "--no-storage-keeps-fences", "--dir", dir+"/n0")
+	operator{t, startUp(t, dir, "--nodes", "1").nodes()[0]}.run("lock 7 1\n", "the cluster is closed", "shell")
 }

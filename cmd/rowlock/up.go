@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -44,9 +45,8 @@ If that was killed while it had prepared transactions, it waits for their recove
 				scheme = "https"
 				fmt.Fprintf(cmd.OutOrStdout(), "present --certs %s, or %s\n", c.Certs("admin"), c.Certs("client"))
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes serve; they are listed in %s\nseed %s, HTTP %s://%s\n",
-				cfg.Nodes, filepath.Join(cfg.Dir, "cluster.json"), first.Addr, scheme, first.HTTP)
-			adviseRecovery(cmd, c)
+			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes serve; they are listed in %s\nseed %s, HTTP %s://%s\n%s",
+				cfg.Nodes, filepath.Join(cfg.Dir, "cluster.json"), first.Addr, scheme, first.HTTP, recoveryAdvice(ctx, c))
 			<-ctx.Done()
 			return nil
 		},
@@ -67,14 +67,15 @@ If that was killed while it had prepared transactions, it waits for their recove
 	root.AddCommand(cmd)
 }
 
-// adviseRecovery says what to type if the cluster was killed while it had prepared locks, or is closed.
-func adviseRecovery(cmd *cobra.Command, c *local.Cluster) {
+// recoveryAdvice says what to type if the cluster was killed while it had prepared locks, or is closed. Otherwise it is empty.
+func recoveryAdvice(ctx context.Context, c *local.Cluster) string {
 	flags := "--addr " + c.Seeds()[0]
 	if certs := c.Certs("admin"); certs != "" {
 		flags += " --certs " + certs
 	}
 	admin, _ := api.NewClient(c.Certs("admin")) // the cluster has just been started with it
-	if s, err := admin.Status(cmd.Context(), c.Seeds()[0]); err == nil && s.AwaitsRecovery {
-		fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n\n    rowlock reopen %s $(rowlock close %[2]s)\n\n", api.RecoveryOnOneMachine, flags)
+	if s, err := admin.Quorum(ctx, c.Seeds()[0]); err != nil || !s.Closed && len(s.Lost) == 0 {
+		return ""
 	}
+	return fmt.Sprintf("\n%s\n\n    rowlock reopen %s $(rowlock close %[2]s)\n\n", api.RecoveryOnOneMachine, flags)
 }

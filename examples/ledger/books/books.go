@@ -146,8 +146,7 @@ func (b Books) Settle(ctx context.Context, name string, last, interest int64) er
 			_ = b.forget(ctx, name) // or else finish does, which takes longer
 			return pgfence.Run(ctx, b.Locks, finish)
 		}
-		lostLocks := errors.Is(err, rowlock.ErrAborted) || errors.Is(err, rowlock.ErrUnavailable)
-		if !twophase.Transient(err) && !lostLocks || ctx.Err() != nil {
+		if !twophase.Transient(err) || ctx.Err() != nil {
 			return err
 		}
 	}
