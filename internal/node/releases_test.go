@@ -109,7 +109,7 @@ func (r release) wantServed(above int64, budgets map[string]int) int64 {
 func TestWhatAnEarlierReleaseStoredOpens(t *testing.T) {
 	t.Parallel()
 	all := map[string]int{"7": 70, "8": 80}
-	for _, commit := range []string{"3df8beb", "01b90d7", "ae9974d2"} {
+	for _, commit := range []string{"3df8beb", "01b90d7", "ae9974d2", "b8a2a260"} {
 		t.Run(commit+"/folders", func(t *testing.T) {
 			t.Parallel()
 			r := unpack(t, commit)
