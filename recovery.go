@@ -47,21 +47,25 @@ const relockPatience = time.Second
 // Otherwise it frees what is left, begins another WithRecovery, has lock take the same rows again, and prepares that under name.
 // It may call lock several times. Either way the locks stay until a Release, here or after an Attach.
 //
-// Of two processes that relock one name, both succeed, and the later has the transaction, as after two calls of [Client.Attach].
+// Of two processes that relock one name, both succeed. The later has the transaction, and the earlier one's calls fail with ErrAborted.
 func (c *Client) Relock(ctx context.Context, name string, lock func(context.Context, *Txn) error, opts ...TxnOption) (*Txn, error) {
 	opts = append(slices.Clip(opts), WithRecovery())
 	var backoff holder.Backoff
 	for patience := relockPatience; ; {
-		t, err := c.Attach(ctx, name, opts...)
-		if errors.Is(err, ErrNotFound) {
+		t, overtaken, err := c.attach(ctx, name, opts)
+		if overtaken { // an Attach takes up to 0.8 s, so recoveries that tried again would overtake one another for ever
+			return t, nil
+		} else if errors.Is(err, ErrNotFound) {
 			t, err = c.prepareAgain(ctx, name, lock, patience, opts)
 		}
 		if errors.Is(err, ErrTimeout) {
 			patience *= 2
 		}
 		isRace := errors.Is(err, ErrTimeout) || errors.Is(err, ErrConflict) || errors.Is(err, holder.ErrNameInUse)
-		if !isRace && !retryable(err) {
-			return t, err
+		if err == nil {
+			return t, nil
+		} else if !isRace && !retryable(err) {
+			return nil, err
 		}
 		if ended := clock.Sleep(ctx, rand.N(backoff.AfterOutage()+1)); ended != nil {
 			return nil, fmt.Errorf("%w, after: %w", ended, err)

@@ -72,7 +72,7 @@ func TestRecoveriesAtOnceKeepRivalsOutAfterAPowerCut(t *testing.T) {
 			}
 			cutPower(t, cluster)
 			var starts errgroup.Group
-			for range 3 {
+			for range 20 {
 				starts.Go(func() error {
 					c, err := rowlock.Dial(aWhile(t), cluster.Seeds())
 					for ctx := aWhile(t); err != nil && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {

@@ -39,6 +39,7 @@ type preparation struct {
 	edition    int        // of those: it rises whenever they change
 	out        int        // PREPAREs
 	loss       error      // that Attach has found
+	whole      bool       // Attach has taken every listed branch, and has found none lost
 	quietAt    clock.Time // when no earlier client trusts the locks any more
 	frees      bool
 }
@@ -110,6 +111,11 @@ func (e RevisionError) Error() string {
 	return "the prepared transaction has the revision " + string(e)
 }
 
+// WasOvertakenWhole reports whether the Attach of t had found all its locks, and only waited out an earlier client's trust when a later Attach came.
+func (t *Txn) WasOvertakenWhole() bool {
+	return t.prepared != nil && t.prepared.whole && t.prepared.loss == nil && errors.Is(t.err, errTaken)
+}
+
 // MayBeAttached reports whether another client may get t, or have got it. That can be so after a Prepare that has failed.
 func (t *Txn) MayBeAttached() bool { return t.prepared != nil && !t.prepared.frees }
 
@@ -162,7 +168,9 @@ func (h *Holder) stepPrepare(c *Call) {
 		h.fail(c, p.notFound())
 	case p.stage == found || p.stage == finding:
 		h.claim(c)
-	case h.now < p.quietAt || !h.enlisted(t):
+	case h.now < p.quietAt:
+		p.whole = p.stage == taking && p.loss == nil
+	case !h.enlisted(t):
 	case p.loss != nil && t.weight == 0 && t.branchIn(&h.routes[h.home(t)]).listed == gone: // only empty branches have outlived it
 		p.frees = true
 		h.fail(c, p.notFound())
