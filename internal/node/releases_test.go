@@ -53,6 +53,9 @@ func unpack(t *testing.T, name string) release {
 	for _, p := range r.nodes {
 		data, err := os.ReadFile(filepath.Join(p.dir, "node.json"))
 		r.must(err)
+		_, err = folder.Read(filepath.Join(p.dir, "node.json"), new(any)) // its checksum holds only with the stored addresses
+		r.must(err)
+		data = regexp.MustCompile(`.*"crc32".*\n`).ReplaceAll(data, nil)
 		r.must(os.WriteFile(filepath.Join(p.dir, "node.json"), []byte(r.moved.Replace(string(data))), 0o600))
 	}
 	r.flags = []string{"--cluster", "ledger", "--join", r.nodes[0].addr}
