@@ -383,3 +383,20 @@ func TestAReleaseReturnsThoughTheBranchThatItHasLeftIsKilledBehindASilentStandby
 		t.Error("the key is still held")
 	}
 }
+
+// Each Attach comes before the one ahead of it has waited out the first client's trust. If that wait began anew each time, none would end.
+func TestAttachesThatOvertakeOneAnotherEnd(t *testing.T) {
+	t.Parallel()
+	d, home := newBedWithStandbys(), wire.Home("x", 64)
+	d.prepared(d.Clients[0], "x", home, (home+1)%64)
+	attached := 0
+	for turn := range 6 {
+		_, err := d.begin(d.Clients[1+turn%2]).launch(func(c *holder.Call) error { return c.SetAttach("x") })
+		if d.run(wire.MaxTrust / 2); *err == nil {
+			attached++
+		}
+	}
+	if attached == 0 {
+		t.Error("no Attach has succeeded")
+	}
+}
