@@ -53,7 +53,7 @@ func (c *Client) Relock(ctx context.Context, name string, lock func(context.Cont
 	var backoff holder.Backoff
 	for patience := relockPatience; ; {
 		t, overtaken, err := c.attach(ctx, name, opts)
-		if overtaken { // an Attach takes up to 0.8 s, so recoveries that tried again would overtake one another for ever
+		if overtaken { // each Attach that succeeds makes the next wait 0.8 s, which would add up over many recoveries
 			return t, nil
 		} else if errors.Is(err, ErrNotFound) {
 			t, err = c.prepareAgain(ctx, name, lock, patience, opts)
@@ -67,7 +67,8 @@ func (c *Client) Relock(ctx context.Context, name string, lock func(context.Cont
 		} else if !isRace && !retryable(err) {
 			return nil, err
 		}
-		if ended := clock.Sleep(ctx, rand.N(backoff.AfterOutage()+1)); ended != nil {
+		// The pause grows as for deadlocks, since it is all that thins a crowd of recoveries.
+		if ended := clock.Sleep(ctx, rand.N(backoff.AfterDeadlock(0)+1)); ended != nil {
 			return nil, fmt.Errorf("%w, after: %w", ended, err)
 		}
 	}

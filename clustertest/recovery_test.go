@@ -176,32 +176,57 @@ func TestCloseGivesUpSilentHoldersAndRemainsAreFreed(t *testing.T) {
 	}
 }
 
+// restartHolders returns once that has cost a shard its prepared locks.
+func restartHolders(t *testing.T, cluster *local.Cluster, holders []int) {
+	t.Helper()
+	for _, signal := range []os.Signal{syscall.SIGSTOP, os.Kill} {
+		for _, node := range holders {
+			wantErr(t, cluster.Signal(node, signal), nil)
+		}
+	}
+	for _, node := range holders {
+		<-cluster.Ended(node)
+		wantErr(t, cluster.StartNode(node), nil)
+	}
+	awaitLost(t, cluster, holders)
+}
+
+// Each of them must first free the remains, which takes an Attach that no other overtakes.
+func TestManyRecoveriesOfAPartlyLostTransactionEnd(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	cluster, holders, kept, name := ownersApart(t)
+	clients := make([]*rowlock.Client, 20)
+	for i := range clients {
+		clients[i] = dial(t, cluster)
+	}
+	prepare(t, clients[0], name, 0, kept)
+	restartHolders(t, cluster, holders)
+	var starts errgroup.Group
+	for _, c := range clients {
+		starts.Go(func() error {
+			return c.Recover(aWhile(t), func(ctx context.Context) error { return relockKey1(ctx, c, name, 0, kept) })
+		})
+	}
+	wantErr(t, starts.Wait(), nil)
+	wantHeld(t, clients[0], 0, 1)
+	wantHeld(t, clients[0], kept, 1)
+}
+
 func TestRecoverStartsOverAfterAFurtherLoss(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	cluster, holders, _, name := ownersApart(t)
 	c := dial(t, cluster)
 	prepare(t, c, name, 0)
-	restart := func(nodes []int) {
-		for _, signal := range []os.Signal{syscall.SIGSTOP, os.Kill} {
-			for _, node := range nodes {
-				wantErr(t, cluster.Signal(node, signal), nil)
-			}
-		}
-		for _, node := range nodes {
-			<-cluster.Ended(node)
-			wantErr(t, cluster.StartNode(node), nil)
-		}
-		awaitLost(t, cluster, nodes)
-	}
-	restart(holders)
+	restartHolders(t, cluster, holders)
 	waiting := rival(t, c, 0)
 	var rounds atomic.Int32
 	wantErr(t, c.Recover(t.Context(), func(ctx context.Context) error {
 		err := relockKey1(ctx, c, name, 0)
 		if rounds.Add(1) == 1 {
 			stale := closeCluster(t, c)
-			restart(settledNodesOf(t, cluster, 0))
+			restartHolders(t, cluster, settledNodesOf(t, cluster, 0))
 			if closeCluster(t, c) == stale {
 				t.Error("the closure has kept its name")
 			}
