@@ -1,6 +1,9 @@
 package rowlock
 
 import (
+	"context"
+	"errors"
+
 	"rowlock/internal/client/grants"
 	"rowlock/internal/core/holder"
 )
@@ -11,13 +14,24 @@ func init() {
 		if g.txn == nil {
 			return grants.Origin{}, false
 		}
-		held := func(keys []Key) bool { return g.txn.Err() == nil && g.txn.log.Kept(g.call, g.table, keys) }
+		held := func(ctx context.Context, keys []Key) bool {
+			return g.txn.lostNothing(ctx) && g.txn.log.Kept(g.call, g.table, keys)
+		}
 		return grants.Origin{Table: g.table, Mode: g.mode, Shards: g.shards, Began: g.txn.born, Log: &g.txn.log, Held: held}, true
 	}
-	grants.HoldsAllUsed = func(txn any) bool {
+	grants.HoldsAllUsed = func(ctx context.Context, txn any) bool {
 		t := txn.(*Txn)
-		return t.Err() == nil && t.log.KeptAllUsed()
+		return t.lostNothing(ctx) && t.log.KeptAllUsed()
 	}
+}
+
+// lostNothing does no I/O unless the transaction is in doubt.
+func (t *Txn) lostNothing(ctx context.Context) bool {
+	err := t.Err()
+	if errors.Is(err, ErrUnavailable) {
+		err = t.Validate(ctx)
+	}
+	return err == nil
 }
 
 // takeGrant follows each request for locks that has succeeded. began is from before the call, since a rollback may free the grant before that returns.

@@ -20,7 +20,7 @@ import (
 //
 // PostgreSQL keeps its own lock on a row from the update until the commit, so queue this last.
 func (t Table[ID]) Increment(ctx context.Context, batch *pgx.Batch, grant rowlock.Grant, ids []ID, set string, args ...any) error {
-	s, err := t.stampFor(grant, ids)
+	s, err := t.stampFor(ctx, grant, ids)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (s *Stamp[ID]) increment(ctx context.Context, conn *pgx.Conn, set string, a
 			s.layout.forget()
 			return statements, adviseInstall(err)
 		}
-		if s.origin.Held(s.lockKeys) { // which proves something only after the query
+		if s.origin.Held(ctx, s.lockKeys) { // which proves something only after the query
 			locks.Seen = last
 		}
 	}
@@ -71,7 +71,7 @@ func (s *Stamp[ID]) increment(ctx context.Context, conn *pgx.Conn, set string, a
 	opening.args = append(opening.args, s.recount(), s.keys)
 	if s.layout.movesRows {
 		update.sql = s.followMoves(s.update(set, args), len(update.args)+1)
-		update.args = append(update.args, s.table.Name, s.cluster)
+		update.args = append(update.args, s.table.Name, s.pin)
 	}
 	return statements, nil
 }

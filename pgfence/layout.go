@@ -17,10 +17,12 @@ type layout struct {
 	home             string // what goes before a function's name: its schema and a dot, or nothing if the search_path finds it
 	kind             kind
 	keyType          uint32
-	namesRows        bool         // an update of one row can be as in sql/single.sql
-	movesRows        bool         // an update may take a row to another partition, and RETURNING can show which
-	closing          string       // the statement that follows it
-	opening, unstamp string       // statements that each write sends along, in case it needs them
+	namesRows        bool   // an update of one row can be as in sql/single.sql
+	movesRows        bool   // an update may take a row to another partition, and RETURNING can show which
+	closing          string // the statement that follows it
+	opening, unstamp string // statements that each write sends along, in case it needs them
+	moves            moves
+	movesVersion     string       // follows the cluster's id in each statement, so that PostgreSQL can tell if there has been another move
 	forgotten        *atomic.Bool // set from outside, since the connection is back in its pool when an error is known
 }
 
@@ -58,6 +60,9 @@ func (t Table[ID]) lookUpLayout(ctx context.Context, conn *pgx.Conn) (layout, er
 		return layout{}, err
 	case lacksColumns:
 		return layout{}, fmt.Errorf("pgfence: the role lacks SELECT (fence, tableoid) or UPDATE (fence) on %s: have its owner call Install, which grants them", t.Name)
+	}
+	if err := conn.QueryRow(ctx, "select * from "+l.home+"rowlock_moves()").Scan(&l.moves, &l.movesVersion); err != nil {
+		return layout{}, err
 	}
 	s := Stamp[ID]{table: t, layout: l}
 	l.opening, l.unstamp = s.openOne("UPDATE", "$3::"+t.KeyType), s.unstamp()

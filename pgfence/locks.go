@@ -30,9 +30,9 @@ func (s Stamp[ID]) listLocks() lockList {
 		shard := s.origin.Table.ShardOf(key, s.origin.Shards)
 		if spaces[shard] == "" { // a grant has one fence in each shard
 			spaces[shard] = fmt.Sprintf("%v/%d", s.origin.Table, shard)
-			s.origin.Log.Use(s.origin.Table, shard, s.fences[i])
+			s.origin.Log.Use(s.origin.Table, shard, s.granted[i])
 		}
-		rows[i] = rowLock{spaces[shard], key.Append([]byte{}), s.fences[i], shard}
+		rows[i] = rowLock{spaces[shard], key.Append([]byte{}), s.granted[i], shard}
 	}
 	return lockList{Rows: rows}
 }
@@ -41,7 +41,7 @@ func (s Stamp[ID]) listLocks() lockList {
 // which other increments do not conflict with.
 func (s Stamp[ID]) held(writing bool) bool {
 	excludesRivals := s.origin.Mode.Writes() || !writing && s.origin.Mode == rowlock.Increment
-	return excludesRivals && s.origin.Held(s.lockKeys)
+	return excludesRivals && s.origin.Held(s.ctx, s.lockKeys)
 }
 
 // excusingOwn returns the locks for a read or an increment, which the transaction's own later fences are not to refuse.

@@ -590,7 +590,7 @@ func play(t *testing.T, scenes map[string]func(bank)) {
 	b.db, err = pgxpool.New(t.Context(), url)
 	b.must(err)
 	defer b.db.Close()
-	b.locks, err = rowlock.Dial(t.Context(), b.seeds)
+	b.locks, err = rowlock.Dial(t.Context(), b.seeds, rowlock.WithLease(time.Minute)) // scenes count on their locks, also on a busy machine
 	b.must(err)
 	defer b.locks.Close()
 	for name, scene := range scenes {

@@ -27,7 +27,7 @@ var ErrNoRow = errors.New("pgfence: no such row")
 // Do pass the transaction that will write, if that is REPEATABLE READ or SERIALIZABLE and has already run a statement.
 // It cannot see a stamp that commits later, so its write would fail at every attempt, with an error that says so.
 func Read[ID, Row any](ctx context.Context, db DB, t Table[ID], grant rowlock.Grant, ids []ID, columns string, scan pgx.RowToFunc[Row]) ([]Row, Stamp[ID], error) {
-	s, err := t.stampFor(grant, ids)
+	s, err := t.stampFor(ctx, grant, ids)
 	if err != nil {
 		return nil, Stamp[ID]{}, err
 	}
@@ -108,7 +108,7 @@ func distinctNames(columns string) bool {
 func (s *Stamp[ID]) stamping(ctx context.Context, layoutAt layoutSource, locks lockList, statement func() string) lateQuery {
 	return func(conn *pgx.Conn) (sql string, args []any, err error) {
 		err = s.complete(ctx, conn, layoutAt)
-		return statement(), []any{s.table.Name, s.cluster, s.keys, s.fenceArg(), locks.param()}, err
+		return statement(), []any{s.table.Name, s.pin, s.keys, s.fenceArg(), locks.param()}, err
 	}
 }
 
@@ -135,9 +135,9 @@ func sqlState(err error) string {
 	return ""
 }
 
-// outdated reports whether err may come from a layout that was looked up under another search_path or role, or for an earlier table of the name.
+// outdated reports whether err may come from a layout that was looked up under another search_path or role, for an earlier table of the name, or before a Move.
 func outdated(err error) bool {
-	return slices.Contains([]string{invalidSchemaName, insufficientPrivilege, undefinedColumn, undefinedFunction}, sqlState(err))
+	return violates(err, "rowlock_moves") || slices.Contains([]string{invalidSchemaName, insufficientPrivilege, undefinedColumn, undefinedFunction}, sqlState(err))
 }
 
 func adviseInstall(err error) error {

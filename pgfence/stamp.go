@@ -13,11 +13,14 @@ import (
 
 // A Stamp is the right to change the rows that were read, until someone else reads one of them under a later grant.
 type Stamp[ID any] struct {
+	ctx      context.Context // of the Read. It bounds the wait to learn whether a refused write still has its locks
 	table    Table[ID]
 	cluster  string
 	ids      []ID
 	lockKeys []rowlock.Key
-	fences   []int64
+	granted  []int64       // the grant's fences
+	fences   []int64       // those that the rows are stamped with: see move
+	pin      string        // the cluster's id, and the version of the moves
 	origin   grants.Origin // zero if no transaction has returned the grant
 	locks    lockList
 	layout   layout
@@ -26,12 +29,12 @@ type Stamp[ID any] struct {
 }
 
 // stampFor returns one that has yet to be completed.
-func (t Table[ID]) stampFor(grant rowlock.Grant, ids []ID) (Stamp[ID], error) {
-	s := Stamp[ID]{table: t, cluster: grant.Cluster, ids: slices.Clone(ids), lockKeys: make([]rowlock.Key, len(ids)), fences: make([]int64, len(ids))}
+func (t Table[ID]) stampFor(ctx context.Context, grant rowlock.Grant, ids []ID) (Stamp[ID], error) {
+	s := Stamp[ID]{ctx: ctx, table: t, cluster: grant.Cluster, ids: slices.Clone(ids), lockKeys: make([]rowlock.Key, len(ids)), granted: make([]int64, len(ids))}
 	for i, id := range ids {
 		s.lockKeys[i] = t.LockKey(id)
-		s.fences[i] = grant.FenceOf(s.lockKeys[i])
-		if s.fences[i] == 0 {
+		s.granted[i] = grant.FenceOf(s.lockKeys[i])
+		if s.granted[i] == 0 {
 			return Stamp[ID]{}, fmt.Errorf("%w: the grant has no fence for row %v", rowlock.ErrInvalid, id)
 		}
 	}
@@ -42,12 +45,24 @@ func (t Table[ID]) stampFor(grant rowlock.Grant, ids []ID) (Stamp[ID], error) {
 	return s, nil
 }
 
-// complete gives s its layout and its keys.
-func (s *Stamp[ID]) complete(ctx context.Context, conn *pgx.Conn, layoutAt layoutSource) (err error) {
-	if s.layout, err = layoutAt(ctx, conn); err == nil {
+// complete gives s its layout, its fences and its keys.
+func (s *Stamp[ID]) complete(ctx context.Context, conn *pgx.Conn, layoutAt layoutSource) error {
+	err := s.takeLayout(ctx, conn, layoutAt)
+	if err != nil && len(s.layout.moves) > 0 { // a later move, or a new pin, may have lifted the refusal
+		err = s.takeLayout(ctx, conn, s.table.lookUpLayout)
+	}
+	if err == nil {
 		s.keys, err = s.encodeKeys(conn.TypeMap())
 	}
 	return err
+}
+
+func (s *Stamp[ID]) takeLayout(ctx context.Context, conn *pgx.Conn, layoutAt layoutSource) (err error) {
+	if s.layout, err = layoutAt(ctx, conn); err != nil {
+		return err
+	}
+	s.pin = s.cluster + s.layout.movesVersion
+	return s.applyMoves()
 }
 
 // Update queues an update of all the rows. set is a SET clause with args as its parameters, and in it rowlock_n is a
@@ -79,7 +94,7 @@ func (s Stamp[ID]) updateOne(batch *pgx.Batch, set string, args []any) {
 		returning set_config('rowlock.new_key', case when %[7]s <> rowlock_id then array[%[7]s]::text else 'same' end, true)`,
 		t.Name, set, l.home, len(args)+3, l.text(t.Key), s.rows(len(args)+1), t.Key)
 	s.queue(batch, update, append(slices.Clip(args), s.keys, s.fences[0], t.Name)...)
-	s.queue(batch, l.closing, t.Name, s.cluster, s.keys, s.fences[0], l.opening, l.unstamp, s.locks.param(), s.storage)
+	s.queue(batch, l.closing, t.Name, s.pin, s.keys, s.fences[0], l.opening, l.unstamp, s.locks.param(), s.storage)
 }
 
 // Delete queues the deletion of all the rows, on the same terms as Update.
@@ -103,8 +118,8 @@ func (s Stamp[ID]) statements(opening, sql string, args []any, list lockList) [3
 	locks := list.param()
 	closing := fmt.Sprintf("select %[1]srowlock_close($1, $2, $3, $4, $5), %[1]srowlock_need_storage($6::text::oid[])", s.layout.home)
 	return [3]statement{
-		{opening, []any{s.table.Name, s.cluster, s.keys, s.fenceArg(), len(s.ids), locks}},
+		{opening, []any{s.table.Name, s.pin, s.keys, s.fenceArg(), len(s.ids), locks}},
 		{sql, append(slices.Clip(args), s.keys, s.fenceArg())},
-		{closing, []any{len(s.ids), s.layout.unstamp, s.table.Name, s.cluster, locks, s.storage}},
+		{closing, []any{len(s.ids), s.layout.unstamp, s.table.Name, s.pin, locks, s.storage}},
 	}
 }

@@ -96,6 +96,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A row of pgfence could not change its lock table, and the recipe for that did not wait](a-row-could-not-change-its-lock-table.md) |
 |  | [Several slow reads in its batch can make an increment Stale](several-slow-reads-can-make-an-increment-stale.md) |
 |  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |
 |  | [A write is stale after an increment of its own transaction](a-write-is-stale-after-its-own-increment.md) |

@@ -4,10 +4,20 @@ create table if not exists rowlock_pin (
     cluster  text not null
 );
 
+-- The moves of move.go are kept beside the pin, since each stamp reads that anyway. Their version is empty, or a line break and a random text.
+do $$
+begin
+    if not exists (select from pg_attribute where attrelid = 'rowlock_pin'::regclass and attname = 'moves') then -- or an upgrade would wait for all readers
+        alter table rowlock_pin add column moves jsonb not null default '[]', add column moves_version text not null default '';
+    end if;
+end $$;
+
+-- rowlock_need_pin takes a cluster's id, which a version of the moves may follow.
 create or replace function rowlock_need_pin(mine text) returns void language plpgsql as $$
 declare
     pinned text;
 begin
+    mine := split_part(mine, E'\n', 1);
     select cluster into pinned from @home@.rowlock_pin;
     if pinned is null then
         insert into @home@.rowlock_pin (cluster) values (mine) on conflict do nothing;
@@ -19,6 +29,33 @@ begin
             'Or, if the pinned cluster has stopped for good, have an operator move the pin: see "rowlock pin --help"', mine, pinned);
     end if;
 end $$;
+
+-- rowlock_need_moves refuses a new stamp whose fence may lack its offset, or be of a table that its row has left.
+create or replace function rowlock_need_moves(mine text) returns void language plpgsql as $$
+begin
+    if mine is distinct from (select cluster || moves_version from @home@.rowlock_pin) then
+        raise serialization_failure using constraint = 'rowlock_moves', message = 'rows have moved between lock tables: try again';
+    end if;
+end $$;
+
+create or replace function rowlock_moves(out moves jsonb, out version text) language sql security definer set search_path = pg_catalog, pg_temp as $$
+    select coalesce((select moves from @home@.rowlock_pin), '[]'), coalesce((select moves_version from @home@.rowlock_pin), '')
+$$;
+
+-- rowlock_hold_moves waits for all transactions that have passed the check of the pin, and keeps later ones out until the commit.
+-- One of them may be waiting in rowlock for the caller, which neither side could see. So it gives up, before the others have waited for long.
+create or replace function rowlock_hold_moves(mine text) returns jsonb language plpgsql set lock_timeout = '1s' as $$
+begin
+    lock table @home@.rowlock_pin;
+    perform @home@.rowlock_need_pin(mine);
+    return (select moves from @home@.rowlock_pin);
+end $$;
+
+-- Unlike an UPDATE, a TRUNCATE leaves no old version for an old snapshot to see.
+create or replace function rowlock_set_moves(mine text, all_moves jsonb) returns void language sql as $$
+    truncate @home@.rowlock_pin;
+    insert into @home@.rowlock_pin (cluster, moves, moves_version) values (mine, all_moves, E'\n' || gen_random_uuid())
+$$;
 
 -- rowlock_largest_fence reads every guarded table. It fails if a policy would hide rows.
 create or replace function rowlock_largest_fence() returns bigint language plpgsql set row_security = off as $$
@@ -51,6 +88,7 @@ begin
             'fences would fall: this database has %s, and those of the cluster %s start at %s. '
             'Raise them first, by "rowlock recover" or "rowlock restore" with --above-fence %1$s', largest, new_cluster, lowest_fence);
     end if;
+    -- The new fences are above every stamp, so the moves' offsets have gone with the pin.
     -- From now on, the pin refuses all that these would. TRUNCATE would deadlock with an increment that has read them, and waits for the pin.
     delete from @home@.rowlock_recent_removals;
     delete from @home@.rowlock_floors;

@@ -1,7 +1,7 @@
 -- rowlock_usual finds no row unless the guards, the caller's rights and the pin are plainly in order.
 create or replace function rowlock_usual(top regclass, relation oid, mine text) returns setof oid language sql stable as $$
     select * from @home@.rowlock_plain_guards(top, relation)
-    where has_any_column_privilege(@home@.rowlock_caller(), top, 'update') and mine = (select cluster from @home@.rowlock_pin)
+    where has_any_column_privilege(@home@.rowlock_caller(), top, 'update') and mine = (select cluster || moves_version from @home@.rowlock_pin)
 $$;
 
 -- rowlock_stamp_one is a shortcut for one row when all is as usual: it has been written and has no stamp before a read, and its own before an UPDATE.

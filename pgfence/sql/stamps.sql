@@ -149,7 +149,12 @@ begin
         end if;
         top := tables[1];
     end if;
-    perform @home@.rowlock_need_pin(cluster) where cluster is distinct from '' or relations is not null; -- the grant of no keys names no cluster
+    if cluster is distinct from (select pin.cluster || moves_version from @home@.rowlock_pin as pin)
+        and (split_part(cluster, E'\n', 1) is distinct from '' or relations is not null) then -- the grant of no keys names no cluster
+        perform @home@.rowlock_need_pin(cluster);
+        -- A write only needs its stamp, which any holder since the move has replaced.
+        perform @home@.rowlock_need_moves(cluster) where operation in ('READ', 'INCREMENT');
+    end if;
     if locks is null and operation in ('DELETE', 'OLD KEY', 'INCREMENT') then
         raise invalid_parameter_value using message = 'the grant is not one that a transaction of this release has returned';
     elsif operation in ('DELETE', 'OLD KEY') then

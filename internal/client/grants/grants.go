@@ -2,6 +2,7 @@
 package grants
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -14,16 +15,18 @@ type Origin struct {
 	Table  keyspace.Table
 	Mode   keyspace.Mode
 	Shards int
-	Began  clock.Time                // its transaction
-	Log    *Log                      // of its transaction
-	Held   func([]keyspace.Key) bool // whether these keys are sure to have been held from the grant until this instant
+	Began  clock.Time // its transaction
+	Log    *Log       // of its transaction
+
+	// Held reports whether these keys are sure to have been held from the grant until this call. It waits if the transaction is in doubt.
+	Held func(context.Context, []keyspace.Key) bool
 }
 
 // OriginOf takes a rowlock.Grant, and reports false if no transaction has returned that. Package rowlock sets it.
 var OriginOf func(grant any) (Origin, bool)
 
 // HoldsAllUsed takes a *rowlock.Txn, and reports whether that has used a fence, and is sure to hold all that it was ever granted. Package rowlock sets it.
-var HoldsAllUsed func(txn any) bool
+var HoldsAllUsed func(ctx context.Context, txn any) bool
 
 // A Log has the highest fence that a transaction has used in each table and shard, and what it has given back: see frees.go.
 // Its size does not grow with the transaction's calls. It is safe for concurrent use.
