@@ -86,9 +86,11 @@ func TestAPartitionKeepsAColumnOfItsOwn(t *testing.T) {
 			b.wantColumnRefused(b.install())
 			b.exec("insert into farms values (101, 0, 250) on conflict do nothing")
 			for _, name := range []string{"accounts", "farms"} {
-				_, err := b.readAs(name, 101)
-				b.wantInstall(err)
+				stamp, err := b.readAs(name, 101)
+				b.must(err)
+				b.wantInstall(b.write(7, stamp))
 			}
+			b.wantInstall(b.update("balance = 7", 1, 101))
 			b.wantInstall(b.credit(1, 101)())
 			b.must(b.update("balance = 7", 1))
 			if got := b.number("select fence from farms"); got != 250 {

@@ -65,7 +65,10 @@ func read[ID, Row any](ctx context.Context, db DB, s *Stamp[ID], layoutAt layout
 		var batch pgx.Batch
 		batch.Queue("", s.stamping(ctx, layoutAt, locks, func() string { return s.stampAndSelect(columns) })).Query(func(rows pgx.Rows) (err error) {
 			found, err = pgx.CollectRows(rows, func(pgx.CollectableRow) (Row, error) {
-				s.storage = new(userColumns{rows}.hidden())
+				s.storage = make([]int64, hiddenColumns)
+				if err := (userColumns{rows}).scanHidden(&s.storage[0], &s.storage[1]); err != nil {
+					return *new(Row), err
+				}
 				return scan(userColumns{rows})
 			})
 			return err
@@ -106,9 +109,11 @@ func distinctNames(columns string) bool {
 
 // stamping gives s its layout and its keys before it asks for the statement.
 func (s *Stamp[ID]) stamping(ctx context.Context, layoutAt layoutSource, locks lockList, statement func() string) lateQuery {
-	return func(conn *pgx.Conn) (sql string, args []any, err error) {
-		err = s.complete(ctx, conn, layoutAt)
-		return statement(), []any{s.table.Name, s.pin, s.keys, s.fenceArg(), locks.param()}, err
+	return func(conn *pgx.Conn) (string, []any, error) {
+		if err := s.complete(ctx, conn, layoutAt); err != nil {
+			return "", nil, err
+		}
+		return statement(), []any{s.table.Name, s.pin, s.keys, s.fenceArg(), locks.param()}, nil
 	}
 }
 

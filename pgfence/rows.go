@@ -7,18 +7,20 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// userColumns hides the last column of a result, which is this package's, from the caller's scan.
+const hiddenColumns = 2
+
+// userColumns hides the last columns of a result, which are this package's, from the caller's scan.
 type userColumns struct{ pgx.Rows }
 
 func (r userColumns) FieldDescriptions() []pgconn.FieldDescription {
-	return withoutLast(r.Rows.FieldDescriptions())
+	return shown(r.Rows.FieldDescriptions())
 }
 
-func (r userColumns) RawValues() [][]byte { return withoutLast(r.Rows.RawValues()) }
+func (r userColumns) RawValues() [][]byte { return shown(r.Rows.RawValues()) }
 
 func (r userColumns) Values() ([]any, error) {
 	values, err := r.Rows.Values()
-	return withoutLast(values), err
+	return shown(values), err
 }
 
 func (r userColumns) Scan(targets ...any) error {
@@ -30,13 +32,12 @@ func (r userColumns) Scan(targets ...any) error {
 	if len(targets) != len(r.FieldDescriptions()) { // for an error that counts only the caller's columns
 		return pgx.ScanRow(r.TypeMap(), r.FieldDescriptions(), r.RawValues(), targets...)
 	}
-	return r.Rows.Scan(append(slices.Clip(targets), nil)...)
+	return r.Rows.Scan(append(slices.Clip(targets), make([]any, hiddenColumns)...)...)
 }
 
-// hidden returns the last column, which is a text.
-func (r userColumns) hidden() string {
-	values := r.Rows.RawValues()
-	return string(values[len(values)-1])
+func (r userColumns) scanHidden(targets ...any) error {
+	first := len(r.FieldDescriptions())
+	return pgx.ScanRow(r.TypeMap(), r.Rows.FieldDescriptions()[first:], r.Rows.RawValues()[first:], targets...)
 }
 
-func withoutLast[T any](s []T) []T { return s[:max(len(s)-1, 0)] }
+func shown[T any](columns []T) []T { return columns[:max(len(columns)-hiddenColumns, 0)] }

@@ -25,7 +25,7 @@ type Stamp[ID any] struct {
 	locks    lockList
 	layout   layout
 	keys     *string // the ids, as a parameter
-	storage  *string // the files of the rows' tables at the Read
+	storage  []int64 // each of the rows' tables, and its file at the Read
 }
 
 // stampFor returns one that has yet to be completed.
@@ -94,7 +94,7 @@ func (s Stamp[ID]) updateOne(batch *pgx.Batch, set string, args []any) {
 		returning set_config('rowlock.new_key', case when %[7]s <> rowlock_id then array[%[7]s]::text else 'same' end, true)`,
 		t.Name, set, l.home, len(args)+3, l.text(t.Key), s.rows(len(args)+1), t.Key)
 	s.queue(batch, update, append(slices.Clip(args), s.keys, s.fences[0], t.Name)...)
-	s.queue(batch, l.closing, t.Name, s.pin, s.keys, s.fences[0], l.opening, l.unstamp, s.locks.param(), s.storage)
+	s.queue(batch, l.closing, t.Name, s.pin, s.keys, s.fences[0], l.opening, l.unstamp, s.locks.param(), s.storage[0], s.storage[1])
 }
 
 // Delete queues the deletion of all the rows, on the same terms as Update.
@@ -116,7 +116,7 @@ type statement struct {
 // statements are those of a write. They have PostgreSQL count the rows, since a COMMIT may follow in the same batch, before Go could look.
 func (s Stamp[ID]) statements(opening, sql string, args []any, list lockList) [3]statement {
 	locks := list.param()
-	closing := fmt.Sprintf("select %[1]srowlock_close($1, $2, $3, $4, $5), %[1]srowlock_need_storage($6::text::oid[])", s.layout.home)
+	closing := fmt.Sprintf("select %[1]srowlock_close($1, $2, $3, $4, $5), %[1]srowlock_need_storage($6::bigint[])", s.layout.home)
 	return [3]statement{
 		{opening, []any{s.table.Name, s.pin, s.keys, s.fenceArg(), len(s.ids), locks}},
 		{sql, append(slices.Clip(args), s.keys, s.fenceArg())},

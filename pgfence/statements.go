@@ -109,7 +109,15 @@ func (s Stamp[ID]) lockAll() string {
 	return s.lock(", rowlock_mine, rowlock_n", ", "+s.rows(3)+" order by rowlock_n")
 }
 
-// storageOf is explained in sql/storage.sql. relations is an array of the rows' tables.
+// storageOfOne selects a row's table and that table's file, for sql/storage.sql.
+func (s Stamp[ID]) storageOfOne() string {
+	if s.layout.kind == view || s.layout.kind == someColumns {
+		return fmt.Sprintf("%[1]s[1], %[1]s[2]", "("+s.storageOf("array[rowlock_relation]")+")")
+	}
+	return "rowlock_relation::bigint, coalesce(pg_relation_filenode(rowlock_relation), 0)::bigint"
+}
+
+// storageOf gives an array of such pairs.
 func (s Stamp[ID]) storageOf(relations string) string {
 	return fmt.Sprintf("%srowlock_storage($1::text::regclass, %s)", s.layout.home, relations)
 }
@@ -117,17 +125,17 @@ func (s Stamp[ID]) storageOf(relations string) string {
 // stampForRead also selects a number of rows, that of the ids which have one, and their storage. A single id gets that answer for each of its rows.
 func (s Stamp[ID]) stampForRead(locks lockList) string {
 	if s.single() {
-		return fmt.Sprintf("select %s, 1, 1, %s from %s", s.stampOne("READ"), s.storageOf("array[rowlock_relation]"), s.lockOne(s.keyParam(3)))
+		return fmt.Sprintf("select %s, 1, 1, %s from %s", s.stampOne("READ"), "array["+s.storageOfOne()+"]", s.lockOne(s.keyParam(3)))
 	}
 	return fmt.Sprintf("select %s, count(*), count(distinct rowlock_n), %s from %s",
 		s.stampAll("READ", locks.withOrder("$5")), s.storageOf("array_agg(distinct rowlock_relation)"), s.lockAll())
 }
 
 // stampAndSelect is for a single row's own columns, which are as new as the row that it locks. Those of a view need not be,
-// so there it finds nothing. OFFSET keeps the stamping from being moved before the lock. The row's storage is the last column.
+// so there it finds nothing. OFFSET keeps the stamping from being moved before the lock. The row's storage is in the last two columns.
 func (s Stamp[ID]) stampAndSelect(columns string) string {
 	locked := s.lock(", "+columns, fmt.Sprintf(" as stamped where %s = %s and %t offset 0", s.table.Key, s.keyParam(3), s.layout.kind != view))
-	return fmt.Sprintf("select %s, %s from %s where %s is not null", columns, s.storageOf("array[rowlock_relation]"), locked, s.stampOne("READ"))
+	return fmt.Sprintf("select %s, %s from %s where %s is not null", columns, s.storageOfOne(), locked, s.stampOne("READ"))
 }
 
 // open checks the stamps before a write. Parameter 5 is the number of ids.
@@ -142,12 +150,13 @@ func (s Stamp[ID]) openOne(operation, id string) string {
 	return fmt.Sprintf("select %srowlock_open(count(%s), $5) from %s", s.layout.home, s.stampOne(operation), s.lockOne(id))
 }
 
-// closeOne follows the UPDATE of updateOne. Parameters 5 and 6 are the layout's opening and unstamp, 7 is the locks, and 8 the storage.
+// closeOne follows the UPDATE of updateOne. Parameters 5 and 6 are the layout's opening and unstamp, 7 is the locks, and 8 and 9 are the storage.
 func (s Stamp[ID]) closeOne() string {
 	return fmt.Sprintf(`select case when current_setting('rowlock.new_key', true) <> '' then %[1]srowlock_stamp_one($1::text::regclass, $2, 'UPDATE',
 			split_part(current_setting('rowlock.row'), '(', 1)::oid, current_setting('rowlock.key'), current_setting('rowlock.written')::bigint, $4, null) end,
 		case when current_setting('rowlock.new_key', true) is distinct from 'same' then %[1]srowlock_close_one($5, $6, $1, $2, $3, $4, $7) end,
-		set_config('rowlock.new_key', '', true), set_config('rowlock.checked', '', true), %[1]srowlock_need_storage($8::text::oid[])`, s.layout.home)
+		set_config('rowlock.new_key', '', true), set_config('rowlock.checked', '', true),
+		case when pg_relation_filenode($8::oid) <> $9::oid then %[1]srowlock_need_storage(array[$8, $9]::bigint[]) end`, s.layout.home)
 }
 
 // unstamp is for the rows that a write has given the new keys in parameter 3.

@@ -8,7 +8,7 @@ Ids: none (found later). State: fixed.
 
 **Cause.** [The earlier check](pgfence-took-over-a-users-column.md) went by the values, and by a guard. But a user fills a table later, and PostgreSQL gives the guard to whatever is attached.
 
-**Fix.** The column has a mark, which is its default. `Install` and each statement refuse a table without it. The guards of earlier releases vouch for their tables once, at the upgrade. The other marks lost by argument:
+**Fix.** The column has a mark, which is its default. `Install` and each write refuse a table without it. The guards of earlier releases vouch for their tables once, at the upgrade. The other marks lost by argument:
 
 | mark | why not |
 | --- | --- |

@@ -38,7 +38,7 @@ begin
             hint = 'No guard is of use if a rule or a trigger runs INSTEAD of the statement.';
     end if;
     select min(id) into bare from unnest(tables) as id
-        where operation is not null and not exists (select from @home@.rowlock_default(id) as its_default where its_default = @home@.rowlock_mark())
+        where operation is not null and not exists (select from @home@.rowlock_marks(id))
             and (select relkind <> 'p' from pg_class where oid = id);
     if bare is not null then
         raise object_not_in_prerequisite_state using message = format('the column fence of %s lacks the mark of pgfence: call Install', bare);
@@ -51,13 +51,12 @@ begin
     return top in (select pg_partition_ancestors(relation));
 end $$;
 
--- rowlock_plain_guards finds no row unless relation is top or one of its partitions, its guard fires, its column is marked, and no rule, view or inheriting table
+-- rowlock_plain_guards finds no row unless relation is top or one of its partitions, its guard fires, and no rule, view or inheriting table
 -- calls for rowlock_guarded_tables. Unlike that, it takes no longer for each partition. It returns a set so that it is inlined.
 create or replace function rowlock_plain_guards(top regclass, relation oid) returns setof oid language sql stable as $$
     select oid from pg_trigger
     where tgrelid = relation and tgfoid = '@home@.rowlock_counting_guard'::regproc and @home@.rowlock_fires(tgenabled)
         and tgqual is not null -- only this release's guard for each row has a condition
-        and exists (select from @home@.rowlock_default(relation) as its_default where its_default = @home@.rowlock_mark())
         and (relation = top or pg_partition_root(relation) = top or @home@.rowlock_is_partition(relation, top))
         and exists (select from pg_class where oid = top and not relhasrules and (relkind = 'p' or not relhassubclass))
 $$;

@@ -1,17 +1,24 @@
 -- pgfence writes only to a column fence that has its mark. The mark is the column's default, which is a way to spell 0.
 -- PostgreSQL gives a default to each table that is made from a marked one, and pg_dump keeps it. A table that is attached keeps its own.
 -- A comment would not reach new partitions, and a constraint would be evaluated by each write.
-create or replace function rowlock_mark() returns text language sql immutable as $$ select '(0 * length(''pgfence''::text))' $$;
+create or replace function rowlock_mark() returns text language sql immutable as $$ select '0 * length(''pgfence'')' $$;
 
--- rowlock_default returns a set so that it is inlined.
-create or replace function rowlock_default(relation oid) returns setof text language sql stable as $$
-    select pg_get_expr(adbin, 0) from pg_attribute join pg_attrdef on (adrelid, adnum) = (attrelid, attnum)
-    where attrelid = relation and attname = 'fence' and attgenerated = ''
+-- rowlock_marks finds a row if the table's column is marked. Each write asks, so it returns a set in order to be inlined,
+-- and it scans one catalog: it looks for the bytes of "pgfence" in the stored default, and takes the column's name from the cache.
+create or replace function rowlock_marks(relation oid) returns setof oid language sql stable as $$
+    select oid from pg_attrdef
+    where adrelid = relation and case when adbin::text collate "C" like '% 112 103 102 101 110 99 101 ]%'
+        then (pg_identify_object_as_address('pg_class'::regclass, adrelid, adnum)).object_names[3] = 'fence' end
 $$;
 
 create or replace function rowlock_is_marked(relation oid) returns boolean language sql stable as $$
-    select @home@.rowlock_mark() in (select * from @home@.rowlock_default(relation))
+    select exists (select from @home@.rowlock_marks(relation))
 $$;
+
+create or replace function rowlock_all_marked(relations oid[]) returns boolean language plpgsql stable as $$
+begin
+    return not exists (select from (select distinct unnest(relations)) as touched(relation) where (select count(*) from @home@.rowlock_marks(relation)) = 0);
+end $$;
 
 -- The first release's example made this trigger. It would refuse an increment that comes out of order.
 create or replace function rowlock_is_first_guard(trigger_name name, id oid) returns boolean language sql stable as $$
@@ -62,7 +69,8 @@ begin
     end if;
     -- A partition's column is its parent's, so the parent's mark covers it unless it has brought a default or a value of its own.
     if is_partition and exists (select from @home@.rowlock_above(relation) as above where @home@.rowlock_is_marked(above))
-        and '0' in (select * from @home@.rowlock_default(relation)) then
+        and exists (select from pg_attribute join pg_attrdef on (adrelid, adnum) = (attrelid, attnum)
+            where attrelid = relation and attname = 'fence' and pg_get_expr(adbin, adrelid) = '0') then
         return @home@.rowlock_all_rows_meet(relation, 'fence = 0');
     end if;
     return false;

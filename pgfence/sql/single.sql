@@ -17,7 +17,7 @@ begin
     elsif operation = 'UPDATE' and current_setting('transaction_isolation') <> 'serializable'
         and (its_table = top or not @home@.rowlock_cascades_back(top, its_table)) then
         delete from @home@.rowlock_stamps where (relation, id, written, fence) = (its_table, @home@.rowlock_digest(key), last_write, mine)
-            and exists (select from @home@.rowlock_usual(top, its_table, cluster));
+            and exists (select from @home@.rowlock_usual(top, its_table, cluster)) and exists (select from @home@.rowlock_marks(its_table));
     end if;
     if not found then
         return @home@.rowlock_stamp(top, cluster, operation, array[its_table], array[key], array[last_write], array[mine], locks);

@@ -131,7 +131,7 @@ begin
     if relations is null or not has_any_column_privilege(caller, top, 'update') or exists (
         select from (select distinct unnest(relations)) as touched(relation)
         where (select count(*) from @home@.rowlock_plain_guards(top, relation)) = 0 or writing and relation <> top and @home@.rowlock_cascades_back(top, relation)
-    ) then
+    ) or operation <> 'READ' and not @home@.rowlock_all_marked(relations) then -- a read changes no column
         tables := @home@.rowlock_guarded_tables(top, case operation when 'DELETE' then 'DELETE' else 'UPDATE' end);
         -- Anyone may make a view of a table, so a right to the view is worth only as much as its owner's.
         if not array_remove(relations, null) <@ tables or not (has_any_column_privilege(caller, tables[1], 'update')
