@@ -51,7 +51,7 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
-// A Key is an ordered byte string of at most 1 KiB. Keys can be compared with ==, and ordered with Compare.
+// A Key is an ordered byte string of at most 4 KiB. Keys can be compared with ==, and ordered with Compare.
 // Int and Append read one back.
 type Key = keyspace.Key
 

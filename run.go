@@ -65,8 +65,7 @@ func (t *Txn) awaitTurn(ctx context.Context, pause time.Duration) error {
 	if err := clock.Sleep(ctx, rand.N(pause+1)); err != nil || !t.state().Awaits() {
 		return err
 	}
-	_, err := t.Lock(ctx, t.state().AwaitedTable(), Exclusive) // a call for no keys only waits
-	return err
+	return t.AwaitTurn(ctx)
 }
 
 // attempt releases t unless f succeeds.

@@ -92,7 +92,7 @@ func TestAPrefixHoldsJustTheKeysThatBeginWithIt(t *testing.T) {
 func TestBadPrefixesAndRangesChangeNothing(t *testing.T) {
 	t.Parallel()
 	c, table := dial(t, shared), newTable()
-	txn, long := c.Begin(), bytes.Repeat([]byte{0x80}, 1025)
+	txn, long := c.Begin(), bytes.Repeat([]byte{0x80}, 4097)
 	defer release(t, txn)
 	invalid := func(_ rowlock.Grant, err error) { t.Helper(); wantErr(t, err, rowlock.ErrInvalid) }
 	invalid(txn.LockPrefix(soon(t), table, rowlock.Exclusive, long))
@@ -103,4 +103,41 @@ func TestBadPrefixesAndRangesChangeNothing(t *testing.T) {
 	if wantFree(t, c, table, 1, 2); slices.Contains(long, 0xff) {
 		t.Error("the caller's bytes have been changed")
 	}
+}
+
+func TestLockTimeoutDiffersFromCallToCall(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared), newTable()
+	holder, txn := c.Begin(), c.Begin(rowlock.WithLockTimeout(time.Hour))
+	lock(t, holder, table, x, 1)
+	lock(t, txn, table, x, 2)
+	txn.SetLockTimeout(time.Millisecond)
+	_, err := txn.Lock(soon(t), table, x, rowlock.Int(1))
+	wantErr(t, err, rowlock.ErrTimeout)
+
+	txn.SetLockTimeout(0)
+	waiting := start(t, txn, table, x, 1)
+	wantWaiting(t, waiting)
+	release(t, holder)
+	wantOutcome(t, waiting, nil)
+	release(t, txn)
+}
+
+func TestLongestKeysDifferInTheirLastByte(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared), newTable()
+	key := func(last byte) rowlock.Key { return rowlock.Bytes(append(bytes.Repeat([]byte{0xff}, 4095), last)) }
+	holder, rival := c.Begin(), c.Begin()
+	defer release(t, holder)
+	defer release(t, rival)
+	_, err := holder.Lock(soon(t), table, x, key(255), key(253))
+	wantErr(t, err, nil)
+	_, err = rival.TryLock(soon(t), table, x, key(254))
+	wantErr(t, err, nil)
+	_, err = rival.TryLock(soon(t), table, x, key(255))
+	if blocked, _ := errors.AsType[*rowlock.BlockedError](err); blocked == nil || blocked.Key != key(255) {
+		t.Errorf("the error is %v", err)
+	}
+	_, err = rival.TryLockRange(soon(t), table, x, key(254), key(255))
+	wantErr(t, err, rowlock.ErrConflict)
 }

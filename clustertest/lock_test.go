@@ -127,7 +127,7 @@ func TestBadCallsCostNoLock(t *testing.T) {
 	txn := c.Begin()
 	lock(t, txn, table, x, 1)
 	_, inverted := txn.LockRange(soon(t), table, x, rowlock.Int(2), rowlock.Int(1))
-	_, oversized := txn.Lock(soon(t), table, x, rowlock.Bytes(make([]byte, 1025)))
+	_, oversized := txn.Lock(soon(t), table, x, rowlock.Bytes(make([]byte, 4097)))
 	_, modeless := txn.Lock(soon(t), table, 0, rowlock.Int(2))
 	wantHeld(t, c, table, 1)
 	release(t, txn, txn)

@@ -171,7 +171,7 @@ func TestAnUnlockThatIsInvalidFreesNothing(t *testing.T) {
 	if _, err := txn.Lock(soon(t), table, rowlock.Exclusive, keys...); err != nil {
 		t.Fatal(err)
 	}
-	err := txn.Unlock(soon(t), since, table, append(keys, rowlock.Bytes(make([]byte, 1025)))...)
+	err := txn.Unlock(soon(t), since, table, append(keys, rowlock.Bytes(make([]byte, 4097)))...)
 	wantErr(t, err, rowlock.ErrInvalid)
 	wantErr(t, txn.Validate(soon(t)), nil)
 	if _, err := c.Begin().TryLock(soon(t), table, rowlock.Exclusive, keys[0]); !errors.Is(err, rowlock.ErrConflict) {

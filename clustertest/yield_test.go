@@ -62,6 +62,29 @@ func TestAStuckTransactionYieldsOnceItHoldsSomeoneUp(t *testing.T) {
 	wantOutcome(t, heldUp, nil)
 }
 
+func TestAwaitTurnSparesTheNextStatement(t *testing.T) {
+	n := newNight(t)
+	transfer, waiting := n.stuck(t, rowlock.WithYield(true))
+	wantErr(t, transfer.AwaitTurn(soon(t)), nil) // it is no retry
+	heldUp := start(t, n.Begin(), n.accounts, x, 1)
+	wantOutcome(t, waiting, rowlock.ErrYield)
+	release(t, transfer)
+	wantOutcome(t, heldUp, nil)
+
+	next := n.Begin(rowlock.WithRetryOf(transfer), rowlock.WithLockTimeout(50*time.Millisecond))
+	wantErr(t, next.AwaitTurn(soon(t)), rowlock.ErrTimeout)
+	next.SetLockTimeout(0)
+	turn := make(chan error, 1)
+	go func() { turn <- next.AwaitTurn(t.Context()) }()
+	wantWaiting(t, turn)
+	release(t, n.settlement)
+	wantOutcome(t, turn, nil)
+
+	n.settle(t)
+	lock(t, next, n.accounts, x, 2)
+	release(t, next)
+}
+
 func TestSomeNeverYield(t *testing.T) {
 	for name, opts := range map[string][]rowlock.TxnOption{
 		"under Begin":     nil,

@@ -366,7 +366,7 @@ func (s *stepScene) settlementStaysExact() func() {
 }
 
 func (s *stepScene) refusalOfManyLongKeys() func() {
-	keys, b := make([]rowlock.Key, max(s.size(300_000), s.Budget+1)), make([]byte, keyspace.MaxKeyLen)
+	keys, b := make([]rowlock.Key, max(s.size(300_000), s.Budget+1)), make([]byte, 1<<10)
 	for i := range keys {
 		copy(b, fmt.Sprint(i, "/"))
 		keys[i] = rowlock.Bytes(b)

@@ -79,6 +79,8 @@ type Options struct {
 	Priority int
 	RetryOf  *Txn
 	Others   []rowlock.TxnOption
+	// LockTimeouts, if set, gives the lock timeout of each call that Do makes.
+	LockTimeouts func() time.Duration
 }
 
 // Begin implements workload.Client. It returns a *Txn.
@@ -89,6 +91,7 @@ func (r *Recorder) Begin(o workload.Options) workload.Txn {
 	}
 	if o.LockTimeout > 0 {
 		options.Others = append(options.Others, rowlock.WithLockTimeout(o.LockTimeout))
+		options.LockTimeouts = nil
 	}
 	t := r.BeginWith(options)
 	t.bystander = o.Class == workload.Bystander
@@ -116,7 +119,7 @@ func (r *Recorder) BeginWith(o Options) *Txn {
 	}
 	terms.MayYield, terms.Raised, terms.Retry = o.Yield, o.Priority > 0, o.RetryOf != nil
 	t := r.wrap(r.client.Begin(options...), terms)
-	t.durable = o.Durable
+	t.durable, t.lockTimeouts = o.Durable, o.LockTimeouts
 	return t
 }
 

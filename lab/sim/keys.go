@@ -93,7 +93,7 @@ const maxTables = 6
 
 func placeOf(t keyspace.Table) int { return int(t & 0xff) }
 
-// Fifteen long keys fill a request, so a call for more comes in parts.
+// Three long keys fill a request, so a call for more comes in parts.
 var shortKeys, longKeys = func() (short, long [64]keyspace.Key) {
 	for i := range short {
 		short[i] = keyspace.Int(int64(i))

@@ -57,6 +57,9 @@ func (p plot) once(nthTable int, nthKey int64) {
 // It returns the transaction if it yielded.
 func (p plot) convoy(client int, options history.Options, calm, wanted time.Duration) (yielded *history.Txn) {
 	idle, stuck := p.begin(0, history.Options{}), p.begin(client, options)
+	if options.RetryOf != nil && rand.IntN(2) == 0 {
+		_ = p.lock(stuck, 0) // a call for no keys is AwaitTurn
+	}
 	var all sync.WaitGroup
 	if p.lock(idle, 0, 1) == nil && p.lock(stuck, 1, 1) == nil {
 		all.Go(func() {

@@ -188,6 +188,9 @@ func tangledCall(ctx context.Context, r *rand.Rand, txn *history.Txn, table keys
 	mode := modes[r.IntN(len(modes))]
 	for i := range keys {
 		keys[i] = keyspace.Int(near + r.Int64N(tangledSpan))
+		if r.IntN(32) == 0 {
+			keys[i] = keyspace.Bytes(append(keys[i].Append(nil), make([]byte, keyspace.MaxKeyLen-8)...))
+		}
 	}
 	switch kind := r.IntN(12); {
 	case kind == 0 && !table.IsSharded():

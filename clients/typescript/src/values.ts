@@ -1,7 +1,7 @@
 // The values that callers see, and their forms in locks.proto.
 import { RowlockError, type Kind } from './errors.js';
 
-/** An integer, or at most 1 KiB of bytes. An integer stands for 8 bytes that sort as it does, so keys of 8 bytes come back as bigints. */
+/** An integer, or at most 4 KiB of bytes. An integer stands for 8 bytes that sort as it does, so keys of 8 bytes come back as bigints. */
 export type Key = number | bigint | Uint8Array;
 
 /** A table's number. A sharded table spreads its keys over all shards, and is a different table from the whole one of that number. */

@@ -15,8 +15,8 @@ import (
 	"strings"
 )
 
-// MaxKeyLen is the length of the longest key, in bytes, as the contract has it.
-const MaxKeyLen = 1024
+// MaxKeyLen is the length of the longest key, in bytes, as the contract has it. MySQL's indexes allow 3,072, and an encoding adds some.
+const MaxKeyLen = 4096
 
 // A Key is an ordered byte string. Keys can be compared with ==.
 //

@@ -14,7 +14,7 @@ const (
 	packedBytes = 1 // each with its length as a uvarint in front
 )
 
-// In a list of a few ranges' ends, this length stands for the last key that begins with the one before, which would take a KiB.
+// In a list of a few ranges' ends, this length stands for the last key that begins with the one before, which would take 4 KiB.
 // A longer list could unpack to megabytes.
 const endOfPrefix, mostEnds = MaxKeyLen + 1, 32
 

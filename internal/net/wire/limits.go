@@ -8,7 +8,7 @@ import (
 
 // Sizes, in bytes. Requests are small so that no call holds up those behind it on a link.
 const (
-	MaxKeyBytes = 16 << 10 // the packed keys of one request: 2,000 integers, or 15 of the longest
+	MaxKeyBytes = 16 << 10 // the packed keys of one request: 2,000 integers, or 3 of the longest
 	MaxRequest  = MaxKeyBytes + 1<<10
 	MaxReply    = 4 << 20 // the routes of 4,096 shards, with long host names
 	MaxLabel    = 128     // it is sent with every call

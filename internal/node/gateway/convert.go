@@ -172,11 +172,19 @@ func detailOf(err error) proto.Message {
 	return nil
 }
 
-// gRPC sends a status in trailers, of which many clients take only 8 KiB. These keep a long cycle within that.
+// gRPC sends a status in trailers, of which many clients take only 8 KiB. These keep a long cycle, or the four keys of a yield, within that.
 const (
-	maxMessage = 400
-	maxWaits   = 8
+	maxMessage  = 400
+	maxWaits    = 8
+	maxShownKey = 1 << 10
 )
+
+func shown(k rowlock.Key) rowlock.Key {
+	if k.Len() <= maxShownKey {
+		return k
+	}
+	return rowlock.Bytes(k.Append(nil)[:maxShownKey])
+}
 
 func brief(err error) string {
 	text := err.Error()
@@ -196,7 +204,7 @@ func deadlockTo(d *rowlock.DeadlockError) *pb.Deadlock {
 
 func blockedTo(b *rowlock.BlockedError) *pb.Blocked {
 	blocked := &pb.Blocked{
-		Table: uint64(b.Table) & math.MaxInt64, Sharded: b.Table.IsSharded(), Key: keyTo(b.Key), Mode: modes[b.Mode], Label: b.Label, Gap: b.Gap, Queued: b.Queued,
+		Table: uint64(b.Table) & math.MaxInt64, Sharded: b.Table.IsSharded(), Key: keyTo(shown(b.Key)), Mode: modes[b.Mode], Label: b.Label, Gap: b.Gap, Queued: b.Queued,
 	}
 	if b.Holder != (rowlock.TxnID{}) {
 		blocked.Holder = b.Holder.String()
@@ -207,7 +215,7 @@ func blockedTo(b *rowlock.BlockedError) *pb.Blocked {
 func waitTo(w rowlock.Wait) *pb.Wait {
 	wait := &pb.Wait{Waiter: w.Waiter.String(), Label: w.Label, Table: uint64(w.Table) & math.MaxInt64, Sharded: w.Table.IsSharded(), Mode: modes[w.Mode], Gap: w.Gap}
 	if w.Holder != (rowlock.TxnID{}) {
-		wait.Holder, wait.Keys = w.Holder.String(), rangeTo(w.Keys)
+		wait.Holder, wait.Keys = w.Holder.String(), rangeTo(rowlock.Range{Lo: shown(w.Keys.Lo), Hi: shown(w.Keys.Hi)})
 	}
 	return wait
 }

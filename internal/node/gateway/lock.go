@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ const (
 type lockRequest interface {
 	GetTxn() string
 	GetRollbacks() uint32
+	GetLockTimeoutMs() uint32
 }
 
 // A lockCall is one of those on its way, whether it came as a request or in a stream:
@@ -103,7 +105,7 @@ func (c *lockCall) pack() error {
 	if err := c.fill(c.Driver.Shards()); err != nil {
 		return err
 	}
-	c.Timeout = c.session.lockTimeout
+	c.Timeout = cmp.Or(millis(c.asked.GetLockTimeoutMs()), c.session.lockTimeout)
 	return driver.Admit(c.session.txn, c.Call)
 }
 

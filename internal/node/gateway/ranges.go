@@ -8,7 +8,7 @@ import (
 )
 
 // The grant of every request repeats the transaction's lowest ranges in its table. So a LockAll of a few kilobytes can make
-// the node keep a thousand copies of 32 KiB. Which ranges there will be is not known beforehand, but each end is a key
+// the node keep a thousand copies of 128 KiB. Which ranges there will be is not known beforehand, but each end is a key
 // that the transaction has named in that table, and calls are charged by that.
 const (
 	shownEnds   = 2 * 16

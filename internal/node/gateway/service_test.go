@@ -63,7 +63,7 @@ func TestAPrefixBlocksARangeThatMayNotWaitAndIsNamed(t *testing.T) {
 	locks, table, ctx := sharedLocks(t), newTable(), soon(t)
 	scan := must(locks.Begin(ctx, &pb.BeginRequest{LeaseMs: minute, Label: "scan"}))(t)
 	prefix := &pb.LockPrefixRequest{Txn: scan.Txn, Table: table, Mode: pb.Mode_SHARED}
-	for _, prefix.Prefix = range [][]byte{nil, make([]byte, 1025)} {
+	for _, prefix.Prefix = range [][]byte{nil, make([]byte, 4097)} {
 		wantCode(t, second(locks.LockPrefix(ctx, prefix)), connect.CodeInvalidArgument)
 	}
 	prefix.Prefix = []byte("ab")
@@ -155,7 +155,7 @@ func TestFailuresHaveStandardCodesAndCostNoLock(t *testing.T) {
 		"over 1 MiB":   {func(r *pb.LockRequest) { r.Keys = keys(make([]int64, 300_000)...) }, connect.CodeResourceExhausted},
 		"no mode":      {func(r *pb.LockRequest) { r.Mode = 0 }, connect.CodeInvalidArgument},
 		"empty key":    {func(r *pb.LockRequest) { r.Keys = []*pb.Key{{}} }, connect.CodeInvalidArgument},
-		"long key":     {func(r *pb.LockRequest) { r.Keys = []*pb.Key{{Bytes: make([]byte, 1025)}} }, connect.CodeInvalidArgument},
+		"long key":     {func(r *pb.LockRequest) { r.Keys = []*pb.Key{{Bytes: make([]byte, 4097)}} }, connect.CodeInvalidArgument},
 		"huge table":   {func(r *pb.LockRequest) { r.Table = 1 << 63 }, connect.CodeInvalidArgument},
 		"forged":       {func(r *pb.LockRequest) { r.Txn = txn[1:] + "A" }, connect.CodeAborted},
 	} {
@@ -421,7 +421,7 @@ func TestAnUnlockThatIsRefusedFreesNothing(t *testing.T) {
 	for key := range int64(5000) {
 		unlock.Keys = append(unlock.Keys, keys(key)...)
 	}
-	unlock.Keys = append(unlock.Keys, &pb.Key{Bytes: make([]byte, 1025)})
+	unlock.Keys = append(unlock.Keys, &pb.Key{Bytes: make([]byte, 4097)})
 	wantCode(t, second(locks.Unlock(soon(t), unlock)), connect.CodeInvalidArgument)
 	if !held(t, native(t, shared), table, 1) {
 		t.Fatal("the Unlock was refused as invalid, and yet another can lock key 1. Validate says:", second(locks.Validate(soon(t), &pb.ValidateRequest{Txn: txn})))

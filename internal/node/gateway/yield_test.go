@@ -1,9 +1,11 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,6 +63,34 @@ func TestACallerYieldsAndItsRetryAwaitsTheObstacle(t *testing.T) {
 	must(0, settlement.Release(soon(t)))(t)
 	must(0, <-granted)(t)
 	must(locks.Lock(soon(t), exclusive(retry, entries, 500)))(t)
+}
+
+func TestALockOfNoKeysAwaitsTheObstacleUnderItsOwnTimeout(t *testing.T) {
+	t.Parallel()
+	locks, c, accounts, entries := sharedLocks(t), native(t, shared), newTable(), newTable()
+	settlement, payment, long := c.Begin(), c.Begin(), bytes.Repeat([]byte{7}, 4096)
+	must(settlement.Lock(soon(t), rowlock.Table(entries), rowlock.Exclusive, rowlock.Bytes(long)))(t)
+	refund := must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, MayYield: true}))(t).Txn
+	must(locks.Lock(soon(t), exclusive(refund, accounts, 42)))(t)
+	paid := rival(t, payment, accounts, 42)
+	stuck := exclusive(refund, entries)
+	stuck.Keys = []*pb.Key{{Bytes: long}}
+	failure, _ := errors.AsType[*connect.Error](second(locks.Lock(soon(t), stuck)))
+	if y := must(failure.Details()[0].Value())(t).(*pb.Yield); !bytes.Equal(y.Stuck.Keys.Hi.Bytes, long[:1024]) {
+		t.Errorf("the status shows a key of %d bytes", len(y.Stuck.Keys.Hi.Bytes))
+	}
+	must(locks.Release(soon(t), &pb.ReleaseRequest{Txn: refund}))(t)
+	paid()
+
+	next := must(locks.Begin(soon(t), &pb.BeginRequest{LeaseMs: minute, RetryOf: refund, LockTimeoutMs: minute}))(t).Txn
+	hasty := exclusive(next, entries)
+	hasty.LockTimeoutMs = 50
+	if _, err := locks.Lock(soon(t), hasty); err == nil || !strings.Contains(err.Error(), rowlock.ErrTimeout.Error()) {
+		t.Fatalf("the wait ended with %v", err)
+	}
+	must(0, settlement.Release(soon(t)))(t)
+	must(locks.Lock(soon(t), exclusive(next, entries)))(t)
+	must(0, payment.Release(soon(t)))(t)
 }
 
 func TestACallerYieldsOnlyIfItAskedTo(t *testing.T) {

@@ -152,7 +152,7 @@ func TestBadRequestsAreAnswered(t *testing.T) {
 	inverted := lockRequest(1, 1, keyspace.Int(9), keyspace.Int(8))
 	inverted.Shape = wire.Shape_RANGE
 	for _, request := range []*wire.Request{
-		inverted, lockRequest(1, 2), lockRequest(1, 3, keyspace.Int(9), keyspace.Int(9)), lockRequest(1, 4, keyspace.Bytes(make([]byte, 1025))),
+		inverted, lockRequest(1, 2), lockRequest(1, 3, keyspace.Int(9), keyspace.Int(9)), lockRequest(1, 4, keyspace.Bytes(make([]byte, 4097))),
 	} {
 		l.send(request)
 		if reply := l.await(wire.Kind_ANSWER); reply.Status != wire.Status_INVALID || reply.Text == "" {

@@ -54,7 +54,7 @@ public final class Txn implements AutoCloseable {
     return lock(request(table, mode), keys);
   }
 
-  /** Is lock for keys of up to 1 KiB of bytes each. */
+  /** Is lock for keys of up to 4 KiB of bytes each. */
   public Grant lock(long table, Mode mode, List<byte[]> keys) throws InterruptedException {
     return lock(request(table, mode).addAllKeys(keys.stream().map(key -> Key.newBuilder().setBytes(ByteString.copyFrom(key)).build()).toList()));
   }

@@ -993,6 +993,11 @@ func (m *LockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LockTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockTimeoutMs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Rollbacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rollbacks))
 		i--
@@ -1079,6 +1084,11 @@ func (m *LockAllRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockTimeoutMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Rollbacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rollbacks))
@@ -1202,6 +1212,11 @@ func (m *LockTableRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LockTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockTimeoutMs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Rollbacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rollbacks))
 		i--
@@ -1266,6 +1281,11 @@ func (m *LockRangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockTimeoutMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.NoWait {
 		i--
@@ -1352,6 +1372,11 @@ func (m *LockPrefixRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LockTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockTimeoutMs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Rollbacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rollbacks))
 		i--
@@ -1413,6 +1438,11 @@ func (m *LockAvailableRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockTimeoutMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Rollbacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rollbacks))
@@ -2759,6 +2789,9 @@ func (m *LockRequest) SizeVT() (n int) {
 	if m.Rollbacks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rollbacks))
 	}
+	if m.LockTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockTimeoutMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2781,6 +2814,9 @@ func (m *LockAllRequest) SizeVT() (n int) {
 	}
 	if m.Rollbacks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rollbacks))
+	}
+	if m.LockTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2833,6 +2869,9 @@ func (m *LockTableRequest) SizeVT() (n int) {
 	if m.Rollbacks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rollbacks))
 	}
+	if m.LockTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockTimeoutMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2867,6 +2906,9 @@ func (m *LockRangeRequest) SizeVT() (n int) {
 	if m.NoWait {
 		n += 2
 	}
+	if m.LockTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockTimeoutMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2893,6 +2935,9 @@ func (m *LockPrefixRequest) SizeVT() (n int) {
 	}
 	if m.Rollbacks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rollbacks))
+	}
+	if m.LockTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2928,6 +2973,9 @@ func (m *LockAvailableRequest) SizeVT() (n int) {
 	}
 	if m.Rollbacks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rollbacks))
+	}
+	if m.LockTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5533,6 +5581,25 @@ func (m *LockRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockTimeoutMs", wireType)
+			}
+			m.LockTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5665,6 +5732,25 @@ func (m *LockAllRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rollbacks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockTimeoutMs", wireType)
+			}
+			m.LockTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockTimeoutMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5972,6 +6058,25 @@ func (m *LockTableRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockTimeoutMs", wireType)
+			}
+			m.LockTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6204,6 +6309,25 @@ func (m *LockRangeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoWait = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockTimeoutMs", wireType)
+			}
+			m.LockTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6374,6 +6498,25 @@ func (m *LockPrefixRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rollbacks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockTimeoutMs", wireType)
+			}
+			m.LockTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockTimeoutMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6587,6 +6730,25 @@ func (m *LockAvailableRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rollbacks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockTimeoutMs", wireType)
+			}
+			m.LockTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockTimeoutMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -100,7 +100,7 @@ func main() {
 	want(errors.Is(err, r.ErrLimit), err)
 	must(t.Lock(bg, 9, r.Exclusive, r.Bytes(nil), r.Bytes(make([]byte, 1024))))
 	must(t.LockRange(bg, 10, r.Shared, r.Int(math.MinInt64), r.Int(math.MaxInt64)))
-	_, err = t.Lock(bg, 9, r.Exclusive, r.Bytes(make([]byte, 1025)))
+	_, err = t.Lock(bg, 9, r.Exclusive, r.Bytes(make([]byte, 4097)))
 	want(errors.Is(err, r.ErrInvalid), err)
 
 	stuck, heldUp := c.Begin(r.WithYield(true)), make(chan error)
