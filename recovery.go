@@ -76,8 +76,7 @@ func (c *Client) Relock(ctx context.Context, name string, lock func(context.Cont
 
 func (c *Client) prepareAgain(ctx context.Context, name string, lock func(context.Context, *Txn) error, patience time.Duration, opts []TxnOption) (*Txn, error) {
 	t := c.Begin(opts...)
-	asked := t.lockTimeout
-	t.lockTimeout = patience
+	asked := t.lockTimeout.Swap(int64(patience))
 	err := attempt(ctx, t, func(ctx context.Context, t *Txn) error {
 		if err := lock(ctx, t); err != nil {
 			return err
@@ -87,7 +86,7 @@ func (c *Client) prepareAgain(ctx context.Context, name string, lock func(contex
 	if err != nil {
 		return nil, err
 	}
-	t.lockTimeout = asked
+	t.lockTimeout.Store(asked)
 	return t, nil
 }
 

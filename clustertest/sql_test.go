@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/api"
 	"rowlock/lab/local/localtest"
 )
 
@@ -348,6 +350,26 @@ func TestSettingsChangeUnderOpenTransactionsAndTakeNoLockAway(t *testing.T) {
 	tryLock(t, reader, table, rowlock.Shared, rowlock.ErrLimit, 108)
 	wantRetained(t, lock(t, writer, table, rowlock.Exclusive, 13), 2, span(1, 13))
 	wantErr(t, reader.Validate(soon(t)), nil)
+}
+
+func TestSetTableReplacesAllSettings(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared), newTable()
+	wantSaved := func(want record.Settings) {
+		t.Helper()
+		tables, err := api.Client{}.Tables(soon(t), shared.Seeds()[0])
+		if got := tables[table.String()]; err != nil || got != want {
+			t.Fatalf("its settings are %+v: %v", got, err)
+		}
+	}
+	wantErr(t, c.SetTable(soon(t), table, rowlock.TableSettings{Name: "é\"", Budget: 6, ExactLimit: 8, Policy: "keep-gaps", MaxQueue: 9, IdleLimit: time.Hour}), nil)
+	for _, bad := range []rowlock.TableSettings{{Budget: -1}, {Budget: 2, ExactLimit: 1}, {Policy: "gaps"}, {IdleLimit: time.Microsecond}} {
+		wantErr(t, c.SetTable(soon(t), table, bad), rowlock.ErrInvalid)
+	}
+	wantSaved(record.Settings{Name: "é\"", Budget: 6, ExactLimit: 8, Policy: record.KeepGaps, MaxQueue: 9, IdleLimitMs: 3_600_000})
+	awaitLimit(t, c, table, 8)
+	wantErr(t, c.SetTable(soon(t), table, rowlock.TableSettings{}), nil)
+	wantSaved(record.Settings{})
 }
 
 func TestKeepGapsLeavesTheWayToAnOutlierOpen(t *testing.T) {

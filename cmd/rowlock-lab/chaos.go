@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/node/api"
 	"rowlock/lab/chaos"
 	"rowlock/lab/history"
 	"rowlock/lab/peak"
@@ -116,7 +115,7 @@ func recordCommand() *cobra.Command {
 			}
 			t.Audit.Faults, t.Audit.Watch = cmd.InOrStdin(), clockAddr != ""
 			if !prepared {
-				if err := traffic.Prepare(cmd.Context(), api.Client{}, t.Seeds[0], t.Settings()); err != nil {
+				if err := traffic.Prepare(cmd.Context(), "", t.Seeds[0], t.Settings()); err != nil {
 					return err
 				}
 			}

@@ -188,7 +188,7 @@ func TestADoubleGrantIsCaughtByRemoteClocks(t *testing.T) {
 		if share.Reference, err = history.Remote(conn, 10*time.Second); err != nil {
 			t.Fatal(err)
 		}
-		if err := traffic.Prepare(t.Context(), api.Client{}, share.Seeds[0], share.Settings()); err != nil {
+		if err := traffic.Prepare(t.Context(), "", share.Seeds[0], share.Settings()); err != nil {
 			t.Fatal(err)
 		}
 		parts = append(parts, share)

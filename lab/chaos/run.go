@@ -172,7 +172,7 @@ func (r *run) startCluster(setup local.Config, settings history.Settings) (err e
 	}
 	r.admin, err = api.NewClient(r.cluster.Certs("admin"))
 	if err == nil && len(settings.Tables) > 0 {
-		err = traffic.Prepare(ctx, r.admin, r.cluster.Seeds()[0], settings)
+		err = traffic.Prepare(ctx, r.cluster.Certs("admin"), r.cluster.Seeds()[0], settings)
 	}
 	if err != nil {
 		r.cluster.Stop()

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"path/filepath"
 	"runtime"
 	"runtime/metrics"
@@ -63,15 +64,29 @@ type Progress struct {
 	Left       int            `json:"left,omitempty"` // the transactions that they still have once all has ended
 }
 
-// Prepare gives a cluster's tables the limits that the Settings of its traffic name.
-func Prepare(ctx context.Context, admin api.Client, addr string, settings history.Settings) error {
+// Prepare gives a cluster's tables the limits that the Settings of its traffic name, half of them through the Go client.
+// certs is an admin's folder, or empty.
+func Prepare(ctx context.Context, certs, addr string, settings history.Settings) error {
+	admin, err := api.NewClient(certs)
+	if err != nil {
+		return err
+	}
+	client, err := rowlock.Dial(ctx, []string{addr}, rowlock.WithCerts(certs))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
 	for table, limits := range settings.Tables {
-		change := api.TableChange{Table: table.String(), Budget: &limits.Budget, ExactLimit: &limits.ExactLimit}
+		wanted := rowlock.TableSettings{Budget: limits.Budget, ExactLimit: limits.ExactLimit}
 		if limits.KeepsGaps {
-			change.Policy = new("keep-gaps")
+			wanted.Policy = "keep-gaps"
 		}
 		for try := 1; ; try++ {
-			_, err := admin.SetTable(ctx, addr, change)
+			if rand.IntN(2) == 0 {
+				err = client.SetTable(ctx, table, wanted)
+			} else {
+				_, err = admin.SetTable(ctx, addr, api.TableChange{Table: table.String(), Budget: &wanted.Budget, ExactLimit: &wanted.ExactLimit, Policy: &wanted.Policy})
+			}
 			if err == nil {
 				break
 			}

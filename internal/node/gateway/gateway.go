@@ -32,6 +32,8 @@ import (
 
 	"rowlock"
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/node/api"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
@@ -47,6 +49,8 @@ type Config struct {
 	Ready   func() error     // what health checks report
 	CutOff  func() bool      // whether the node is without a lease; nil if it never is
 	Closer  Closer
+	// SetTable changes a table's settings, as the admin interface does.
+	SetTable func(context.Context, api.TableChange) (record.Tables, error)
 
 	// These are for passing a stream on to the node that has it.
 	Locate func(node string) (addr string, _ error) // nil if there are no others
@@ -60,6 +64,7 @@ type Gateway struct {
 	ready    func() error
 	cutOff   func() bool
 	closer   Closer
+	setTable func(context.Context, api.TableChange) (record.Tables, error)
 	locate   func(string) (string, error)
 	tls      func() *tls.Config
 	sessions *registry
@@ -77,7 +82,7 @@ func New(config Config) *Gateway {
 	}
 	return &Gateway{
 		node: config.Node, cluster: config.Cluster, ready: config.Ready, cutOff: config.CutOff, locate: config.Locate, tls: config.TLS,
-		closer:   config.Closer,
+		closer: config.Closer, setTable: config.SetTable,
 		sessions: sessions, clients: clients{config: config, closing: sessions.forgetThoseOf},
 	}
 }

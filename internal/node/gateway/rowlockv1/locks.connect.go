@@ -71,6 +71,8 @@ const (
 	LocksCloseClusterProcedure = "/rowlock.v1.Locks/CloseCluster"
 	// LocksReopenClusterProcedure is the fully-qualified name of the Locks's ReopenCluster RPC.
 	LocksReopenClusterProcedure = "/rowlock.v1.Locks/ReopenCluster"
+	// LocksSetTableProcedure is the fully-qualified name of the Locks's SetTable RPC.
+	LocksSetTableProcedure = "/rowlock.v1.Locks/SetTable"
 )
 
 // LocksClient is a client for the rowlock.v1.Locks service.
@@ -125,6 +127,9 @@ type LocksClient interface {
 	// ReopenCluster states that every database has locked and prepared its undecided transactions again since CloseCluster returned
 	// that closure. It needs an admin. It fails with ABORTED if locks may have been lost again since: begin again with CloseCluster.
 	ReopenCluster(context.Context, *ReopenClusterRequest) (*ReopenClusterResponse, error)
+	// SetTable replaces all the settings of a table, which are those of "rowlock table". It needs an admin. Once it has succeeded they are
+	// saved, and owners apply them a moment later. Lowering a limit takes no lock away. At most 10,000 tables can have settings.
+	SetTable(context.Context, *SetTableRequest) (*SetTableResponse, error)
 }
 
 // NewLocksClient constructs a client for the rowlock.v1.Locks service. By default, it uses the
@@ -246,6 +251,12 @@ func NewLocksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(locksMethods.ByName("ReopenCluster")),
 			connect.WithClientOptions(opts...),
 		),
+		setTable: connect.NewClient[SetTableRequest, SetTableResponse](
+			httpClient,
+			baseURL+LocksSetTableProcedure,
+			connect.WithSchema(locksMethods.ByName("SetTable")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -269,6 +280,7 @@ type locksClient struct {
 	attach        *connect.Client[AttachRequest, AttachResponse]
 	closeCluster  *connect.Client[CloseClusterRequest, CloseClusterResponse]
 	reopenCluster *connect.Client[ReopenClusterRequest, ReopenClusterResponse]
+	setTable      *connect.Client[SetTableRequest, SetTableResponse]
 }
 
 // Stream calls rowlock.v1.Locks.Stream.
@@ -429,6 +441,15 @@ func (c *locksClient) ReopenCluster(ctx context.Context, req *ReopenClusterReque
 	return nil, err
 }
 
+// SetTable calls rowlock.v1.Locks.SetTable.
+func (c *locksClient) SetTable(ctx context.Context, req *SetTableRequest) (*SetTableResponse, error) {
+	response, err := c.setTable.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LocksHandler is an implementation of the rowlock.v1.Locks service.
 type LocksHandler interface {
 	// Stream carries all the transactions of a program. The node starts its commands in order, and answers each once, when it is done.
@@ -481,6 +502,9 @@ type LocksHandler interface {
 	// ReopenCluster states that every database has locked and prepared its undecided transactions again since CloseCluster returned
 	// that closure. It needs an admin. It fails with ABORTED if locks may have been lost again since: begin again with CloseCluster.
 	ReopenCluster(context.Context, *ReopenClusterRequest) (*ReopenClusterResponse, error)
+	// SetTable replaces all the settings of a table, which are those of "rowlock table". It needs an admin. Once it has succeeded they are
+	// saved, and owners apply them a moment later. Lowering a limit takes no lock away. At most 10,000 tables can have settings.
+	SetTable(context.Context, *SetTableRequest) (*SetTableResponse, error)
 }
 
 // NewLocksHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -598,6 +622,12 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(locksMethods.ByName("ReopenCluster")),
 		connect.WithHandlerOptions(opts...),
 	)
+	locksSetTableHandler := connect.NewUnaryHandlerSimple(
+		LocksSetTableProcedure,
+		svc.SetTable,
+		connect.WithSchema(locksMethods.ByName("SetTable")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/rowlock.v1.Locks/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LocksStreamProcedure:
@@ -636,6 +666,8 @@ func NewLocksHandler(svc LocksHandler, opts ...connect.HandlerOption) (string, h
 			locksCloseClusterHandler.ServeHTTP(w, r)
 		case LocksReopenClusterProcedure:
 			locksReopenClusterHandler.ServeHTTP(w, r)
+		case LocksSetTableProcedure:
+			locksSetTableHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -715,4 +747,8 @@ func (UnimplementedLocksHandler) CloseCluster(context.Context, *CloseClusterRequ
 
 func (UnimplementedLocksHandler) ReopenCluster(context.Context, *ReopenClusterRequest) (*ReopenClusterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.ReopenCluster is not implemented"))
+}
+
+func (UnimplementedLocksHandler) SetTable(context.Context, *SetTableRequest) (*SetTableResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rowlock.v1.Locks.SetTable is not implemented"))
 }
