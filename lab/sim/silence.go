@@ -31,20 +31,30 @@ func (t *txn) wasAwaited(shard int, since time.Duration) bool {
 
 // noteSilenced is rule 12.6, for the branches that a shard had before its latest step.
 func (r *run) noteSilenced(shard int, before []branch) {
-	v := &r.views[shard]
 	for _, b := range before {
-		t, decided := b.txn, r.Now-wire.Tick
-		if v.has(t) {
-			continue
-		}
-		if t.mayBeMirrored() { // rule 26.7
-			stalled, _ := r.outageSince(t.began, 1<<shard, true)
-			decided -= oneFailover + stalled
-		}
-		if t.wasAwaited(shard, decided) && r.cutOffFrom(v.owners, t.client, decided-wire.StretchedLease) {
-			t.endedForSilence = true
+		if !r.views[shard].has(b.txn) && r.mayBeSilencedIn(b.txn, shard) {
+			b.txn.endedForSilence = true
 		}
 	}
+}
+
+func (r *run) mayBeSilencedIn(t *txn, shard int) bool {
+	decided := r.Now - wire.Tick
+	if t.mayBeMirrored() { // rule 26.7
+		stalled, _ := r.outageSince(t.began, 1<<shard, true)
+		decided -= oneFailover + stalled
+	}
+	return t.wasAwaited(shard, decided) && r.cutOffFrom(r.views[shard].owners, t.client, decided-wire.StretchedLease)
+}
+
+// isEndingForSilence is for a mirrored branch whose end waits for a standby that has failed. Its client can hear of that end first.
+func (r *run) isEndingForSilence(t *txn) bool {
+	for shard := range r.views {
+		if stalled, _ := r.outageSince(t.began, 1<<shard, true); stalled > 0 && t.mayBeMirrored() && r.views[shard].has(t) && r.mayBeSilencedIn(t, shard) {
+			return true
+		}
+	}
+	return false
 }
 
 // noteCutOff is rule 12.7, for a node that tells the client of t to give up its calls for a shard.
