@@ -9,7 +9,7 @@ import (
 	"rowlock/lab/workload"
 )
 
-// A Call asks for locks in one table. With just Keys it is Lock, and with none AwaitTurn.
+// A Call asks for locks in one table. With just Keys it is Lock.
 type Call struct {
 	Table  keyspace.Table
 	Mode   keyspace.Mode
@@ -66,8 +66,6 @@ func (t goClient) Do(ctx context.Context, c Call) (Grant, error) {
 		c.Keys, g, err = t.LockAvailable(ctx, c.Table, c.Mode, c.Limit, c.Keys...)
 	case c.NoWait:
 		g, err = t.TryLock(ctx, c.Table, c.Mode, c.Keys...)
-	case len(c.Keys) == 0:
-		err = t.AwaitTurn(ctx)
 	default:
 		g, err = t.Lock(ctx, c.Table, c.Mode, c.Keys...)
 	}

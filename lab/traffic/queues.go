@@ -58,7 +58,9 @@ func (p plot) once(nthTable int, nthKey int64) {
 func (p plot) convoy(client int, options history.Options, calm, wanted time.Duration) (yielded *history.Txn) {
 	idle, stuck := p.begin(0, history.Options{}), p.begin(client, options)
 	if options.RetryOf != nil && rand.IntN(2) == 0 {
-		_ = p.lock(stuck, 0) // a call for no keys is AwaitTurn
+		ctx, cancel := context.WithTimeout(p.ctx, ms<<rand.IntN(10))
+		_ = stuck.AwaitTurn(ctx) // if it fails, the first call waits
+		cancel()
 	}
 	var all sync.WaitGroup
 	if p.lock(idle, 0, 1) == nil && p.lock(stuck, 1, 1) == nil {
