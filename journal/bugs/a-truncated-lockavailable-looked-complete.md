@@ -12,4 +12,6 @@ Ids: none (found later). State: fixed.
 
 **Other options.** `ErrLimit` would have broken workers on a queue, for whom some keys are enough, and could not give back a range that an earlier round had made.
 
-**Tests.** `TestLockAvailableCoarsensOnlyOverFreeGaps` in `clustertest`, a test of the TypeScript library, and the scene `skip locked at the budget` in `lab/traffic`. The oracle now excuses only a grant that says `Truncated`, and fails one that says so with no limit in reach. The Java library has no `LockAvailable`.
+**A wrong guess.** A call that starts over, after its shard was away, first forgot that it was truncated. But it tries again only the keys that it had picked. The stricter oracle found that in one seed of 17,000.
+
+**Tests.** `TestALockAvailableThatStartsOverIsStillTruncated` in `lab/sim/world`, `TestLockAvailableCoarsensOnlyOverFreeGaps` in `clustertest`, a test of the TypeScript library, and the scene `skip locked at the budget` in `lab/traffic`. The oracle now excuses only a grant that says `Truncated`, and fails one that says so with no limit in reach. The Java library has no `LockAvailable`.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
 )
@@ -198,5 +199,24 @@ func TestLockAvailablePassesOverAKeyOnlyIfAnotherCallHasHadItsAnswerForIt(t *tes
 		if withdrawn && !d.canTake(spread, jobs[2]) {
 			t.Error("the second still holds the key that it had taken at first")
 		}
+	}
+}
+
+// Rule 9.8. Its first round leaves out free keys at the budget, and its owner then pauses. The gap is free when the call starts over.
+func TestALockAvailableThatStartsOverIsStillTruncated(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.slowFailovers()
+	d.setLimits(held.Limits{Budget: 3})
+	x, inGap, candidates := d.begin(d.Clients[0]), d.begin(d.Clients[1]), consecutive(0, 10_000) // too many for one round
+	d.take(inGap, 3, 1)
+	call, outcome := x.launch(func(c *holder.Call) error {
+		return c.SetAvailable(64, 3, keyspace.Exclusive, len(candidates), candidates)
+	})
+	d.runUntil(func() bool { return d.entries(x, 3) > 0 })
+	inGap.release()
+	d.Pause(&d.etcd.shards[3].owner.node.Process, time.Second)
+	if d.run(3 * time.Second); *outcome != nil || slices.Contains(call.Picked, candidates[10]) == call.Grant(0).Truncated {
+		t.Errorf("it has picked %d keys, and says that it is truncated: %t: %v", len(call.Picked), call.Grant(0).Truncated, *outcome)
 	}
 }
