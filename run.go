@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
 )
@@ -54,7 +55,7 @@ func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, o
 			t.standing.CompareAndSwap(admitted, begun) // it keeps its turn, so it waits in no lobby
 		}
 		if ended := t.awaitTurn(ctx, pause); ended != nil {
-			_ = t.release(ctx, releaseAfterFailure) // its wait has made a branch. ended says more
+			t.releaseFailed(ctx, ctx) // its wait has made a branch
 			return fmt.Errorf("%w, after: %w", ended, err)
 		}
 	}
@@ -73,7 +74,7 @@ func attempt(ctx context.Context, t *Txn, f func(context.Context, *Txn) error) e
 	succeeded := false
 	defer func() {
 		if !succeeded {
-			_ = t.release(context.Background(), releaseAfterFailure) // f's own error says more
+			t.releaseFailed(context.Background(), ctx)
 		}
 	}()
 	err := f(ctx, t)
@@ -81,9 +82,20 @@ func attempt(ctx context.Context, t *Txn, f func(context.Context, *Txn) error) e
 	return err
 }
 
+// releaseFailed releases within one context, and then pauses within the caller's. The attempt's own error says more than the release's.
+func (t *Txn) releaseFailed(releasing, ctx context.Context) {
+	began := time.Now()
+	pause, _ := t.release(releasing, releaseAfterFailure)
+	if ctx.Err() == context.DeadlineExceeded { // a caller that gives each attempt a deadline retries too
+		time.Sleep(min(pause, releaseAfterFailure-time.Since(began)))
+	} else {
+		driver.Pause(ctx, pause)
+	}
+}
+
 func (t *Txn) releaseCommitted() error {
 	t.leave()
-	switch err := t.release(context.Background(), releaseAfterSuccess); err {
+	switch _, err := t.release(context.Background(), releaseAfterSuccess); err {
 	case nil:
 		return nil
 	case context.DeadlineExceeded:

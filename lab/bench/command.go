@@ -143,7 +143,7 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.Float64Var(&c.Rate, "rate", c.Rate, "short transactions a second: Poisson, open loop")
 	f.IntVar(&c.Callers, "callers", c.Callers, "with no --rate, a closed loop of this many callers in each generator")
 	f.IntVar(&c.Tables, "tables", c.Tables, "tables of the short transactions")
-	f.IntVar(&c.Keys, "keys", 0, "the most keys in one short transaction (default 30)")
+	f.IntVar(&c.Keys, "keys", c.Keys, "the most keys in one short transaction (default 30)")
 	f.Float64Var(&c.TableSkew, "table-skew", c.TableSkew, "the exponent of the Zipf distribution of their tables; with 0 all are equally busy")
 	f.Float64Var(&c.KeySkew, "key-skew", c.KeySkew, "the same for their keys; with 0 no key is hot")
 	f.IntVar(&c.Partitions, "partitions", 0, "lock each table as this many range partitions, which are tables of their own")

@@ -24,6 +24,7 @@ type HotKey struct {
 	OwnRows    bool          `json:"own_rows,omitempty"`
 	Deadline   time.Duration `json:"deadline_ns,omitempty"`
 	Candidates int           `json:"candidates,omitempty"`
+	workload.Sale
 }
 
 var payments = workload.Short{Rate: 2500, Tables: 1, MinTables: 1, MaxTables: 1, KeySkew: 0.6, Hold: 2 * time.Millisecond}
@@ -35,6 +36,12 @@ var hotKeyPresets = []preset{
 		"bystander_p99_us", payments, paymentDefaults(HotKey{Fees: 1200, Merchants: 10_000, Deadline: 5 * time.Second})},
 	{"deadlines", "A thousand callers for that account, each with a deadline of 250 ms, then the same with eight",
 		"fees_per_s", payments, paymentDefaults(HotKey{FeeCallers: 1000, OwnRows: true, Deadline: 250 * time.Millisecond})},
+	{"sale", "15,000 buyers who reach 12 items within 1.2 s, and retry at once after a lock timeout, then the same without them",
+		"bystander_p99_us", payments, func(c *Config) {
+			sale := workload.Sale{Items: 12, Rush: 1200 * time.Millisecond, Patience: 300 * time.Millisecond, ShopRow: true}
+			paymentDefaults(HotKey{Fees: 12_500, OwnRows: true, Deadline: 12 * time.Second, Sale: sale})(c)
+			c.Rate, c.Keys, c.Duration = 10_000, 8, 5*time.Second
+		}},
 	{"pile", "Skewed traffic that piles up behind a settlement of exact keys, scattered among its own", "pile_gone_s", workload.Skewed(3000),
 		func(c *Config) {
 			jamDefaults(c)
@@ -67,6 +74,13 @@ func (c *Config) hotKeyFlags(f *pflag.FlagSet) {
 	f.IntVar(&c.Merchants, "merchants", c.Merchants, "a payment's rows are one of this many merchants; with 0 they are daytime rows")
 	f.BoolVar(&c.OwnRows, "own-rows", c.OwnRows, "nobody else wants the rows of those that pay a fee")
 	f.DurationVar(&c.Deadline, "deadline", c.Deadline, "a payment fails unless it has committed by then")
+	f.IntVar(&c.Items, "items", c.Items, "there are this many fee accounts, and a payment locks one")
+	f.Float64Var(&c.ItemSkew, "item-skew", c.ItemSkew, "the Zipf skew of those")
+	f.DurationVar(&c.Rush, "rush", c.Rush, "payments with a fee come only for this long; with 0, throughout")
+	f.DurationVar(&c.Patience, "patience", c.Patience, "their lock timeout, after which they try again at once; with 0, none")
+	f.BoolVar(&c.ByDeadline, "by-deadline", c.ByDeadline, "--patience is the deadline of each attempt instead")
+	f.BoolVar(&c.ShopRow, "shop-row", c.ShopRow, "every payment first shares one row of another table")
+	f.BoolVar(&c.OwnClients, "own-clients", c.OwnClients, "payments with a fee have half of the clients to themselves")
 	f.StringVar(&c.ByBegin, "by-begin", c.ByBegin, "which payments run once by Begin, and not through Run: all or none")
 }
 
@@ -79,6 +93,10 @@ func (c Config) validateHotKey() error {
 		return fmt.Errorf("--fee-call must be one of %v", workload.FeeCalls)
 	case c.Fees < 0 || min(c.FeeCallers, c.FeeTable, c.Merchants) < 0 || c.Deadline <= 0 || c.Tables != 1:
 		return errors.New("payments take a positive --deadline, --tables 1, and no negative rate or count")
+	case c.Items < 0 || c.Items > workload.MostItems || c.ItemSkew < 0 || c.ItemSkew >= 1 || min(c.Rush, c.Patience) < 0:
+		return fmt.Errorf("--items may be up to %d, --item-skew must be below 1, and neither they nor times can be negative", workload.MostItems)
+	case c.OwnClients && c.Clients < 2:
+		return errors.New("--own-clients needs two clients or more")
 	}
 	return nil
 }
@@ -88,7 +106,7 @@ func (c Config) hotKeyTraffic() workload.Workload {
 	switch short := c.short(); {
 	case c.hasPayments():
 		return workload.Payments{Short: short, Fees: c.Fees, FeeCallers: c.FeeCallers, FeeCall: workload.FeeCall(c.FeeCall),
-			FeeTable: c.FeeTable, Merchants: c.Merchants, OwnRows: c.OwnRows, Deadline: c.Deadline}
+			FeeTable: c.FeeTable, Merchants: c.Merchants, OwnRows: c.OwnRows, Deadline: c.Deadline, Sale: c.Sale}
 	case c.Candidates > 0:
 		return workload.Jobs{Table: short.Table(0), Workers: c.Callers, Candidates: c.Candidates, Batch: cmp.Or(c.Keys, 1), Hold: c.Hold}
 	}
@@ -96,7 +114,11 @@ func (c Config) hotKeyTraffic() workload.Workload {
 }
 
 // calm offers the fee account half of what it carries. A closed loop keeps just enough callers to show what that is.
+// A rush is left out.
 func (h HotKey) calm(hold time.Duration) HotKey {
+	if h.Rush > 0 {
+		h.Fees, h.FeeCallers = 0, 0
+	}
 	const handOver = 500 * time.Microsecond
 	h.Fees, h.FeeCallers = min(h.Fees, 0.5/(hold+handOver).Seconds()), min(h.FeeCallers, 8)
 	return h
@@ -104,7 +126,15 @@ func (h HotKey) calm(hold time.Duration) HotKey {
 
 func (r *Result) feeFigures(fs *figures) {
 	if fees := r.tally(workload.Fee); begun(fees) > 0 {
-		fs.add("fees_per_s", float64(fees.InTime)/r.Config.Duration.Seconds())
+		if r.Config.Rush > 0 {
+			fs.add("sale_s", fees.LastReleased.Seconds())
+			fs.add("fees_per_s", float64(begun(fees)-fees.Acquire.Failed)/max(fees.LastReleased, r.Config.Rush).Seconds())
+		} else {
+			fs.add("fees_per_s", float64(fees.InTime)/r.Config.Duration.Seconds())
+		}
+		if r.Config.Patience > 0 {
+			fs.add("timeouts_per_fee", float64(fees.Timeouts)/float64(begun(fees)))
+		}
 		fs.addCounts("fee", fees)
 		fs.addCounts("bystander", r.tally(workload.Bystander))
 	}

@@ -28,9 +28,10 @@ type Tally struct {
 	Failures    map[workload.Cause]int64 `json:"failures"`
 	Retries     map[workload.Cause]int64 `json:"retries"` // calls of the function after the first
 	Yields      int64                    `json:"yields"`
+	Timeouts    int64                    `json:"timeouts,omitempty"`
 	LongestCall time.Duration            `json:"longest_call_ns"`
 
-	// Of waiters that succeeded, from the start of the run.
+	// Of waiters and fees that succeeded, from the start of the run.
 	FirstAcquired time.Duration `json:"first_acquired_ns,omitempty"`
 	LastReleased  time.Duration `json:"last_released_ns,omitempty"`
 }
@@ -76,6 +77,7 @@ func (ts *Tallies) add(o *workload.Outcome, start, end clock.Time) {
 		t.Waited++
 	}
 	t.Yields, t.LongestCall = t.Yields+int64(o.Yields), max(t.LongestCall, o.LongestCall)
+	t.Timeouts += int64(o.Timeouts)
 	addCounts(t.Retries, o.Retries)
 	if failed {
 		t.Failures[workload.CauseOf(o.Err)]++
@@ -87,7 +89,7 @@ func (ts *Tallies) add(o *workload.Outcome, start, end clock.Time) {
 	switch o.Class {
 	case workload.Bystander:
 		element(&ts.Seconds, int(o.Due.Sub(start)/time.Second)).Record(took, failed)
-	case workload.Waiter:
+	case workload.Waiter, workload.Fee:
 		if !failed {
 			t.widen(o.Acquired.Sub(start), o.Released.Sub(start))
 		}
@@ -145,6 +147,7 @@ func (ts *Tallies) merge(other Tallies) {
 		t.InTime, t.Waited, t.Calls, t.Keys = t.InTime+o.InTime, t.Waited+o.Waited, t.Calls+o.Calls, t.Keys+o.Keys
 		t.Entries = max(t.Entries, o.Entries)
 		t.Yields, t.LongestCall = t.Yields+o.Yields, max(t.LongestCall, o.LongestCall)
+		t.Timeouts += o.Timeouts
 		t.widen(o.FirstAcquired, o.LastReleased)
 		addCounts(t.Victims, o.Victims)
 		addCounts(t.Failures, o.Failures)

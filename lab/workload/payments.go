@@ -3,7 +3,9 @@ package workload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +25,18 @@ type Payments struct {
 	Merchants  int  // if not zero, a payment's rows are just one of so many
 	OwnRows    bool // nobody else wants the rows of those that pay a fee
 	Deadline   time.Duration
+	Sale
+}
+
+// A Sale makes buyers of those that pay a fee, and items of the fee accounts.
+type Sale struct {
+	Items      int           `json:"items,omitempty"` // each buyer takes one; zero means one
+	ItemSkew   float64       `json:"item_skew,omitempty"`
+	Rush       time.Duration `json:"rush_ns,omitempty"`     // if not zero, buyers come only for so long
+	Patience   time.Duration `json:"patience_ns,omitempty"` // if not zero, it is a buyer's lock timeout, after which it tries again at once
+	ByDeadline bool          `json:"by_deadline,omitempty"` // it is the deadline of each attempt instead
+	ShopRow    bool          `json:"shop_row,omitempty"`    // everyone first shares one row of another table
+	OwnClients bool          `json:"own_clients,omitempty"` // buyers use one half of the clients, and bystanders the other
 }
 
 // A FeeCall says when a payment locks the fee account.
@@ -39,6 +53,9 @@ const (
 // FeeCalls lists every FeeCall.
 var FeeCalls = []FeeCall{AfterRows, BeforeRows, EitherWay, WithRows}
 
+// MostItems is how many keys are kept for fee accounts, from feeAccount down.
+const MostItems = 10_000
+
 const feeAccount = firstPrivateKey - 1
 
 // FeeAccount is the key of the fee account.
@@ -47,6 +64,8 @@ var FeeAccount = keyspace.Int(feeAccount)
 // Run implements Workload.
 func (p Payments) Run(ctx context.Context, env *Env) {
 	g, merchants := p.newGenerator(env), newZipf(int64(max(p.Merchants, 1)), p.KeySkew)
+	items := newZipf(int64(max(p.Items, 1)), p.ItemSkew)
+	shop := call{p.Table(max(p.FeeTable, 1) + 1), keyspace.Shared, []keyspace.Key{keyspace.Int(0)}}
 	pay := func(class Class) job {
 		return func(ctx context.Context, n uint64, due clock.Time) {
 			r := dice(env.stream(class), n)
@@ -55,29 +74,39 @@ func (p Payments) Run(ctx context.Context, env *Env) {
 				calls[0] = call{calls[0].table, keyspace.Exclusive, []keyspace.Key{keyspace.Int(merchants.draw(r))}}
 			}
 			if class == Fee {
-				calls = p.withFee(r, calls[0])
+				calls = p.withFee(r, calls[0], items)
+			}
+			if p.ShopRow {
+				calls = slices.Insert(calls, 0, shop)
 			}
 			ctx, cancel := context.WithTimeout(ctx, due.Add(p.Deadline).Sub(clock.Now()))
 			defer cancel()
-			g.commitInTime(ctx, shortTxn{Outcome{Class: class, Due: due, Begun: clock.Now()}, n, calls, nil})
+			p.pay(ctx, g, shortTxn{Outcome{Class: class, Due: due, Begun: clock.Now()}, n, calls, nil})
 		}
 	}
 	var bystanders sync.WaitGroup
 	defer bystanders.Wait()
 	bystanders.Go(func() { env.openLoop(ctx, Bystander, p.Rate, pay(Bystander)) })
+	fees := *env
+	if p.Rush > 0 {
+		fees.End = min(env.End, env.Start.Add(p.Rush))
+	}
 	if p.FeeCallers > 0 {
-		env.closedLoop(ctx, p.FeeCallers, pay(Fee))
+		fees.closedLoop(ctx, p.FeeCallers, pay(Fee))
 	} else {
-		env.openLoop(ctx, Fee, p.Fees, pay(Fee))
+		fees.openLoop(ctx, Fee, p.Fees, pay(Fee))
 	}
 }
 
-func (p Payments) withFee(r *rand.Rand, rows call) []call {
+func (p Payments) withFee(r *rand.Rand, rows call, items zipf) []call {
 	for i := 0; p.OwnRows && i < len(rows.keys); i++ {
-		rows.keys[i] = keyspace.Int(DaytimeKeys + r.Int64N(feeAccount-DaytimeKeys))
+		rows.keys[i] = keyspace.Int(DaytimeKeys + r.Int64N(feeAccount-MostItems-DaytimeKeys))
 	}
 	rows.mode, rows.keys = keyspace.Exclusive, sortedSet(rows.keys)
 	fee := call{p.Table(p.FeeTable), keyspace.Exclusive, []keyspace.Key{FeeAccount}}
+	if p.Items > 1 {
+		fee.keys[0] = keyspace.Int(feeAccount - items.draw(r))
+	}
 	switch {
 	case p.FeeCall == WithRows:
 		rows.keys = append(rows.keys, fee.keys...)
@@ -88,16 +117,48 @@ func (p Payments) withFee(r *rand.Rand, rows call) []call {
 	return []call{rows, fee}
 }
 
-func (g *shortGenerator) commitInTime(ctx context.Context, t shortTxn) {
-	client, options := g.env.client(t.number), Options{Class: t.Class, LockTimeout: g.LockTimeout}
-	attempt := func(txn Txn) error { return cmp.Or(g.attempt(ctx, txn, &t), ctx.Err()) }
+// pay reports one outcome for all the attempts of t.
+func (p Payments) pay(ctx context.Context, g *shortGenerator, t shortTxn) {
+	client, retries := p.clientOf(g.env, &t), t.Class == Fee && p.Patience > 0
+	for {
+		t.Err = p.try(ctx, g, client, &t)
+		if !retries || !errors.Is(t.Err, context.DeadlineExceeded) || ctx.Err() != nil {
+			break
+		}
+		t.Timeouts++
+	}
+	t.Released = clock.Now()
+	g.env.report(t.Outcome)
+}
+
+func (p Payments) clientOf(env *Env, t *shortTxn) Client {
+	half := uint64(len(env.Clients) / 2)
+	switch {
+	case !p.OwnClients:
+		return env.client(t.number)
+	case t.Class == Fee:
+		return env.client(half + t.number%half)
+	}
+	return env.client(t.number % half)
+}
+
+// try is one Run, or one transaction from Begin.
+func (p Payments) try(ctx context.Context, g *shortGenerator, client Client, t *shortTxn) error {
+	options := Options{Class: t.Class, LockTimeout: g.LockTimeout}
+	switch {
+	case t.Class != Fee || p.Patience == 0:
+	case p.ByDeadline:
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, p.Patience)
+		defer cancel()
+	default:
+		options.LockTimeout = p.Patience
+	}
+	attempt := func(txn Txn) error { return cmp.Or(g.attempt(ctx, txn, t), ctx.Err()) }
 	if g.Retry {
-		t.Err = t.retry(ctx, client, options, attempt)
-		t.Released = clock.Now()
-		g.env.report(t.Outcome)
-		return
+		return t.retry(ctx, client, options, attempt)
 	}
 	txn := client.Begin(options)
-	t.Err = attempt(txn)
-	_ = g.env.finish(context.WithoutCancel(ctx), txn, t.Outcome)
+	err := attempt(txn)
+	return cmp.Or(err, txn.Release(context.WithoutCancel(ctx)))
 }

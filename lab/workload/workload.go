@@ -78,6 +78,7 @@ type Outcome struct {
 	Timed       int              // so many are filled in
 	NeedsLost   bool             // it wants a key of which Env.Lost is true
 	Yields      int              // attempts that yielded
+	Timeouts    int              // attempts of a buyer that ran out of patience
 	Retries     map[Cause]int64  // attempts after the first, by what ended the one before
 	Earlier     []rowlock.TxnID  // the attempts that were retried, if the service names them
 	Last        rowlock.TxnID    // and the one that was not

@@ -12,6 +12,9 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 	if c.txn == nil || c.state == cancelling {
 		return
 	}
+	if c.op.locks() {
+		c.assumePause()
+	}
 	if c.state != asking || !c.keepsLateGrant() || !c.hasAllOut() {
 		h.fail(c, ErrWithdrawn)
 		return

@@ -33,6 +33,10 @@ const (
 	// must first wait for etcd to elect a leader, and for a restarted coordinator's forgotten promises.
 	LongestDoubt = 10 * time.Second
 
+	// LongestPause is how long a caller that has given up waiting can be told to pause. Not all callers retry, and those that do not
+	// hear of their failure that much later.
+	LongestPause = CycleBound
+
 	// MaxTrust is how long after a session's last request its client may trust its locks, whatever the leases.
 	// A reply gives that less the drift of the clocks.
 	MaxTrust = 800 * time.Millisecond

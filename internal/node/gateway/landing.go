@@ -90,6 +90,11 @@ func (c *command) prefetch() {
 
 func (st *stream) concludeWithoutTrust(c *command) {
 	err := c.Call.Err
+	if pause := c.Call.Pause; c.releases && pause > 0 {
+		c.Call.Pause = 0
+		time.AfterFunc(pause, func() { st.land(c) })
+		return
+	}
 	if c.asked != nil {
 		_, _, err = c.outcome(nil)
 	} else if err == holder.ErrWithdrawn {
