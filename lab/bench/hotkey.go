@@ -38,7 +38,7 @@ var hotKeyPresets = []preset{
 		"fees_per_s", payments, paymentDefaults(HotKey{FeeCallers: 1000, OwnRows: true, Deadline: 250 * time.Millisecond})},
 	{"sale", "15,000 buyers who reach 12 items within 1.2 s, and retry at once after a lock timeout, then the same without them",
 		"bystander_p99_us", payments, func(c *Config) {
-			sale := workload.Sale{Items: 12, Rush: 1200 * time.Millisecond, Patience: 300 * time.Millisecond, ShopRow: true}
+			sale := workload.Sale{Items: 12, Rush: 1200 * time.Millisecond, Patience: 300 * time.Millisecond, Shops: 1000}
 			paymentDefaults(HotKey{Fees: 12_500, OwnRows: true, Deadline: 12 * time.Second, Sale: sale})(c)
 			c.Rate, c.Keys, c.Duration = 10_000, 8, 5*time.Second
 		}},
@@ -79,7 +79,7 @@ func (c *Config) hotKeyFlags(f *pflag.FlagSet) {
 	f.DurationVar(&c.Rush, "rush", c.Rush, "payments with a fee come only for this long; with 0, throughout")
 	f.DurationVar(&c.Patience, "patience", c.Patience, "their lock timeout, after which they try again at once; with 0, none")
 	f.BoolVar(&c.ByDeadline, "by-deadline", c.ByDeadline, "--patience is the deadline of each attempt instead")
-	f.BoolVar(&c.ShopRow, "shop-row", c.ShopRow, "every payment first shares one row of another table")
+	f.Int64Var(&c.Shops, "shops", c.Shops, "every payment first shares one of this many rows of another table; with few, the check of exclusion is slow")
 	f.BoolVar(&c.OwnClients, "own-clients", c.OwnClients, "payments with a fee have half of the clients to themselves")
 	f.StringVar(&c.ByBegin, "by-begin", c.ByBegin, "which payments run once by Begin, and not through Run: all or none")
 }

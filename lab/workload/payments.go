@@ -35,7 +35,7 @@ type Sale struct {
 	Rush       time.Duration `json:"rush_ns,omitempty"`     // if not zero, buyers come only for so long
 	Patience   time.Duration `json:"patience_ns,omitempty"` // if not zero, it is a buyer's lock timeout, after which it tries again at once
 	ByDeadline bool          `json:"by_deadline,omitempty"` // it is the deadline of each attempt instead
-	ShopRow    bool          `json:"shop_row,omitempty"`    // everyone first shares one row of another table
+	Shops      int64         `json:"shops,omitempty"`       // if not zero, everyone first shares one of so many rows of another table
 	OwnClients bool          `json:"own_clients,omitempty"` // buyers use one half of the clients, and bystanders the other
 }
 
@@ -65,7 +65,6 @@ var FeeAccount = keyspace.Int(feeAccount)
 func (p Payments) Run(ctx context.Context, env *Env) {
 	g, merchants := p.newGenerator(env), newZipf(int64(max(p.Merchants, 1)), p.KeySkew)
 	items := newZipf(int64(max(p.Items, 1)), p.ItemSkew)
-	shop := call{p.Table(max(p.FeeTable, 1) + 1), keyspace.Shared, []keyspace.Key{keyspace.Int(0)}}
 	pay := func(class Class) job {
 		return func(ctx context.Context, n uint64, due clock.Time) {
 			r := dice(env.stream(class), n)
@@ -76,7 +75,8 @@ func (p Payments) Run(ctx context.Context, env *Env) {
 			if class == Fee {
 				calls = p.withFee(r, calls[0], items)
 			}
-			if p.ShopRow {
+			if p.Shops > 0 {
+				shop := call{p.Table(p.FeeTable + 1), keyspace.Shared, []keyspace.Key{keyspace.Int(r.Int64N(p.Shops))}}
 				calls = slices.Insert(calls, 0, shop)
 			}
 			ctx, cancel := context.WithTimeout(ctx, due.Add(p.Deadline).Sub(clock.Now()))

@@ -70,18 +70,21 @@ func (w *Wait) Blocks(buf []Block, most int) []Block {
 	if w.place == outside {
 		return append(buf, w.blockAtGate())
 	}
-	start, need := len(buf), w.Need()
+	start := len(buf)
 	add := func(b Block) {
 		if len(buf)-start < most && !slices.ContainsFunc(buf[start:], func(o Block) bool { return o.Blocker == b.Blocker }) {
 			buf = append(buf, b)
 		}
 	}
-	if b, long := w.blockByCause(need); long {
+	if b, long := w.blockByCause(); long {
 		add(b)
 	} else if b, queued := w.blockInTail(); queued {
 		add(b)
 	}
-	seen := 0
+	if len(buf)-start == most {
+		return buf
+	}
+	need, seen := w.Need(), 0
 	w.Branch.shard.store.Conflicts(w.Holding, need, func(in *held.Claim, l held.Lock) bool {
 		add(w.blockByLock(in, &l))
 		seen++
@@ -94,14 +97,14 @@ func (w *Wait) Blocks(buf []Block, most int) []Block {
 }
 
 // blockByCause names the long holder that w is stuck behind, if that is still there. Through a queue they meet where w is stopped.
-func (w *Wait) blockByCause(need []held.Claim) (b Block, long bool) {
+func (w *Wait) blockByCause() (b Block, long bool) {
 	id := w.holding.table.id
 	if !w.cause.long() || w.cause.branch.serial != w.cause.serial || w.cause.branch.Held.Holding(id) == nil {
 		return b, false
 	}
 	b = Block{Waiter: w.Branch, Blocker: w.cause.branch, Table: id, Mode: w.mode, Keys: only(w.key), Claim: only(w.key), Queued: true}
 	b.Gap = w.scope.coarse
-	w.cause.branch.Held.Holding(id).InTheWay(need, func(in *held.Claim, l held.Lock) bool {
+	w.cause.branch.Held.Holding(id).InTheWay(w.Need(), func(in *held.Claim, l held.Lock) bool {
 		b = w.blockByLock(in, &l)
 		return !b.Keys.Contains(w.key)
 	})

@@ -15,6 +15,9 @@ type otherKeys struct {
 
 // deferOtherKeys must follow when w has been left with entries for only some of its keys.
 func (s *Shard) deferOtherKeys(w *Wait) {
+	if w.onlyAwaitsTurn() {
+		return // the holder of its key finds the front of its queue
+	}
 	if o := &w.others; !o.link.inLine() && o.entries == nil && w.indexed.len() < countKeys(w.need) && w.indexed != allKeys {
 		o.since = s.now
 		s.unlisted.push(&o.link, w)

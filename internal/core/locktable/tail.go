@@ -57,6 +57,41 @@ const (
 // InTail reports whether w stands in the tail of a queue, and so reserves nothing.
 func (w *Wait) InTail() bool { return w.place == inTail }
 
+// A Queue names the queue for one key. It is only for comparing.
+type Queue struct{ of *keyQueue }
+
+// MovesUntil returns the queue of w, and until when that counts as moving. The time is 0 unless w is in its tail, and needs no other key.
+//
+// When a queue last served a call, nothing was in the way of its other calls. So a cycle through w is younger than that, and stops the queue.
+// A queue counts as stopped once its next grant is late and its key's holder is known to wait, or else once that holder is long.
+func (w *Wait) MovesUntil(now clock.Time) (Queue, clock.Time) {
+	if !w.onlyAwaitsTurn() {
+		return Queue{}, 0
+	}
+	q := w.queue
+	if late := now.Sub(q.served) >= 2*q.pace; late && !w.holderRuns() {
+		return Queue{}, 0
+	}
+	return Queue{q}, min(now.Add(max(q.pace, time.Millisecond)), q.served.Add(wire.LongAfter))
+}
+
+// holderRuns reports whether at most one transaction holds the key at which w is stopped, and is not known to wait.
+func (w *Wait) holderRuns() (runs bool) {
+	s, holders := w.Branch.shard, 0
+	runs = true
+	s.store.Conflicts(w.Holding, s.probe.key(w.key, w.mode), func(_ *held.Claim, l held.Lock) bool {
+		holders++
+		runs = holders == 1 && BranchOf(l.Holding).waiting() == running
+		return runs
+	})
+	return runs
+}
+
+// onlyAwaitsTurn reports whether w stands in a tail, and needs nothing that the front of its queue does not.
+func (w *Wait) onlyAwaitsTurn() bool {
+	return w.place == inTail && w.turn > 0 && w.looked != 0 && onlyKeys(w.need) && countKeys(w.need) == 1
+}
+
 // queueFor returns the queue that w belongs to while o stops it, or nil.
 func (w *Wait) queueFor(o *obstacle) *keyQueue {
 	byKeys := o.scope.extent == everywhere && o.lock.Form == held.Keys && (o.entry == nil || o.entry.claim.Form == held.Keys)

@@ -12,7 +12,7 @@
 //  1. A holder's wait is reported to the first searcher when it is [ReportAfter] old, or at once if it upgrades,
 //     together with the waits that it is parked behind.
 //     Every wait is reported to all searchers when its call is [SpreadAfter] old.
-//     But those of newcomers are left out while their clients are heard (herd.go).
+//     But those of newcomers are left out while their clients are heard, and those in a tail while its queue moves (herd.go).
 //  2. Edges are derived from who holds what now, and change when that does. A wait that merely stands costs nothing.
 //  3. A [Feed] is only a position in the list of live edges, and the ids of those that it has passed and that have ended.
 //     So one that is new or slow catches up in slices, and costs no more than the edges themselves.

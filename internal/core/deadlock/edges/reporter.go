@@ -47,8 +47,8 @@ type Reporter struct {
 
 	numbered uint64 // waits, claims and edges
 	agenda   agenda
-	waits    map[uint64]*wait          // those that have been reported
-	herds    map[uint64]*herd          // by client
+	waits    map[uint64]*wait // those that have been reported
+	herds    map[herdID]*herd
 	claims   map[keyspace.Table]*index // none is empty
 	holders  map[*locktable.Branch]*holder
 	holds    map[holdKey]*hold
@@ -72,7 +72,7 @@ func New(cfg Config) *Reporter {
 		cfg.Slice = defaultSlice
 	}
 	return &Reporter{
-		cfg: cfg, rested: 1, waits: map[uint64]*wait{}, herds: map[uint64]*herd{}, claims: map[keyspace.Table]*index{},
+		cfg: cfg, rested: 1, waits: map[uint64]*wait{}, herds: map[herdID]*herd{}, claims: map[keyspace.Table]*index{},
 		holders: map[*locktable.Branch]*holder{}, holds: map[holdKey]*hold{}, reserve: reserve{byClient: map[uint64]int64{}},
 	}
 }
