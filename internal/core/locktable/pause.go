@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"cmp"
 	"time"
 
 	"rowlock/internal/clock"
@@ -27,24 +28,34 @@ const (
 func (s *Shard) GiveUp(w *Wait) time.Duration {
 	s.retryAt = min(max(s.retryAt, s.now.Add(-retryBurst*retryEvery)).Add(retryEvery), s.now.Add(wire.LongestPause))
 	pause := max(s.retryAt.Sub(s.now), 0)
-	if w.queue != nil && pause > 0 {
-		return min(pause, w.queue.notePause(s.now))
+	if w.queue != nil {
+		return w.queue.shorten(pause, s.now)
 	}
 	return pause
 }
 
-// notePause counts one more caller that pauses for q, and returns when q will have room for it.
-//
-// Callers come back a quarter faster than the key serves, since its pace is only an estimate. The pause is worked out afresh for each.
-// If it were a sum of earlier paces, one stall would put off all later callers.
-func (q *keyQueue) notePause(now clock.Time) time.Duration {
-	pace := min(max(q.pace, now.Sub(q.served)), wire.LongAfter)
-	pause := time.Duration(q.pausing) * pace / pausingPerGrant
-	if pause < wire.LongestPause {
-		q.pausing += pausingPerCaller
-	}
-	return min(pause, wire.LongestPause)
+// pauses is what a queue knows of the callers that have given up there.
+type pauses struct {
+	pausing int32 // one more for each that is told to pause, and one fewer for each grant
+	// The best pace of late, or 0 until a caller gives up. The rush itself slows the hand-overs. By that pace, the key would later stand idle.
+	bestPace time.Duration
 }
 
-// The units of keyQueue.pausing.
-const pausingPerCaller, pausingPerGrant = 4, 5
+// shorten cuts a pause to when q will have served those who pause already.
+func (q *keyQueue) shorten(pause time.Duration, now clock.Time) time.Duration {
+	q.bestPace = cmp.Or(q.bestPace, q.pace)
+	pace := q.bestPace
+	if hasStopped := now.Sub(q.served) >= wire.LongAfter; hasStopped {
+		pace = wire.LongAfter
+	}
+	turn := time.Duration(q.pausing) * pace
+	if pause > 0 && turn < wire.LongestPause {
+		q.pausing++
+	}
+	return min(pause, turn)
+}
+
+// noteGrant is given the queue's present pace. The best one is forgotten over a thousand grants or so.
+func (p *pauses) noteGrant(pace time.Duration) {
+	p.pausing, p.bestPace = max(p.pausing-1, 0), min(p.bestPace+p.bestPace/1024, pace)
+}

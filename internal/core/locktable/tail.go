@@ -38,11 +38,11 @@ type keyQueue struct {
 	latest     *Wait // the last that came to the front, while it is there
 	tail, away turns // with WAIT, and with AWAIT
 	long       bool
-	crowded    bool  // see noteCrowd
-	pausing    int32 // those who have given up, and are not yet due back: see notePause
+	crowded    bool // see noteCrowd
 
 	pace         time.Duration // between two grants, on average
 	served, sent clock.Time    // the last grant, and the last time that one was called back
+	pauses
 }
 
 const (
@@ -196,7 +196,8 @@ func (s *Shard) setLong(q *keyQueue, long bool) {
 // noteServed must come before a call leaves q with its grant.
 func (q *keyQueue) noteServed(now clock.Time) {
 	q.pace += (min(now.Sub(q.served), wire.LongAfter) - q.pace) / 8
-	q.served, q.pausing = now, max(q.pausing-pausingPerGrant, 0)
+	q.served = now
+	q.noteGrant(q.pace)
 }
 
 // leaveQueue lets the next in turn take the place of w.

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 	"rowlock/lab/suite"
 )
 
@@ -17,19 +19,19 @@ import (
 type sale struct {
 	*bed
 	saleShape
-	lastSale  map[keyspace.Key]time.Duration // by item
-	sold      map[keyspace.Key]int
-	timeouts  int
-	latest    time.Duration // from a timeout until its caller heard of it
+	lastSale             map[keyspace.Key]time.Duration // by item
+	sold                 map[keyspace.Key]int
+	timeouts             int
+	opened, longestPause time.Duration
 }
 
 type saleShape struct {
-	items       int
-	skewed      bool
-	patience    time.Duration
-	byDeadline  bool
-	byBegin     bool
-	buyer       func(shop, rows, item holder.Request) steps
+	items      int
+	skewed     bool
+	patience   time.Duration
+	byDeadline bool
+	byBegin    bool
+	buyer      func(shop, rows, item holder.Request) steps
 }
 
 const (
@@ -59,19 +61,19 @@ func (s *sale) attempt(client *Client, all steps, item keyspace.Key, earlier *tx
 		t.Retry(&earlier.Txn)
 	}
 	s.takeSteps(t, all, s.Now+s.patience, func(err error) {
-		release, failed := new(holder.Call), s.Now
+		release, ended := new(holder.Call), s.Now
 		release.SetRelease()
 		t.start(release, nil, func(error) {
 			switch {
 			case err == nil:
 				s.sold[item]++
-				s.lastSale[item] = failed
+				s.lastSale[item] = ended
 			case errors.Is(err, holder.ErrWithdrawn):
 				pause := release.Pause
 				if s.byDeadline && !s.byBegin {
 					pause = min(pause, 250*time.Millisecond) // as in Run
 				}
-				s.timeouts, s.latest = s.timeouts+1, max(s.latest, s.Now+pause-failed)
+				s.timeouts, s.longestPause = s.timeouts+1, max(s.longestPause, pause)
 				s.After(pause, func() { s.attempt(client, all, item, nil) })
 			default:
 				s.attempt(client, all, item, t)
@@ -106,49 +108,129 @@ func itemAlone(_, _, item holder.Request) steps       { return steps{{item}} }
 func withoutShop(_, rows, item holder.Request) steps  { return steps{{rows}, {item}} }
 func inOneCall(shop, rows, item holder.Request) steps { return steps{{shop, rows, item}} }
 
+// runSale returns once all buyers should have finished. A message costs an owner so much that it cannot carry unchecked retries.
+func runSale(shape saleShape) (s *sale, orders *runner, calm time.Duration) {
+	s = &sale{bed: newFeeBed(), saleShape: shape, lastSale: map[keyspace.Key]time.Duration{}, sold: map[keyspace.Key]int{}}
+	for _, n := range s.Nodes {
+		n.Cost = 6 * time.Microsecond
+	}
+	orders = &runner{bed: s.bed, draw: s.order}
+	orders.arrive(1000)
+	s.run(time.Second)
+	calm, s.opened = orders.quantile(0.99), s.Now
+	orders.forget()
+	for range s.items * buyersPerItem {
+		s.After(s.Between(0, time.Second), s.buy)
+	}
+	for s.total() < s.items*buyersPerItem && s.Now < s.opened+10*time.Second {
+		s.run(100 * time.Millisecond)
+	}
+	return s, orders, calm
+}
+
+func (s *sale) total() (sold int) {
+	for _, n := range s.sold {
+		sold += n
+	}
+	return sold
+}
+
+// rate returns how many of an item were sold a second, until the last.
+func (s *sale) rate(item int) float64 {
+	k := keyspace.Int(int64(-1 - item))
+	return float64(s.sold[k]) / (s.lastSale[k] - s.opened).Seconds()
+}
+
 func TestAFlashSaleSparesOtherOrders(t *testing.T) {
 	t.Parallel()
-	const usual = 300 * time.Millisecond
+	const usual = 200 * time.Millisecond
 	for name, shape := range map[string]saleShape{
-		"item last":       {items: 12, patience: usual, buyer: itemLast},
-		"no timeout":       {items: 12, patience: 100*usual, buyer: itemLast},
-		"item first":      {items: 12, patience: usual, buyer: itemFirst},
-		"item alone":      {items: 12, patience: usual, buyer: itemAlone},
-		"no shared row":   {items: 12, patience: usual, buyer: withoutShop},
-		"one call":        {items: 12, patience: usual, buyer: inOneCall},
-		"one item":        {items: 1, patience: usual / 30, buyer: itemLast},
-		"skewed items":    {items: 12, skewed: true, patience: usual, buyer: itemLast},
-		"a short timeout": {items: 12, patience: usual / 10, buyer: itemLast},
-		"by Begin":        {items: 12, patience: usual, byBegin: true, buyer: itemLast},
-		"deadlines":       {items: 12, patience: usual, byDeadline: true, buyer: itemLast},
+		"item last":       {items: 6, patience: usual, buyer: itemLast},
+		"item first":      {items: 6, patience: usual / 2, buyer: itemFirst},
+		"item alone":      {items: 6, patience: usual / 4, buyer: itemAlone},
+		"no shared row":   {items: 6, patience: usual, buyer: withoutShop},
+		"one call":        {items: 6, patience: usual, buyer: inOneCall},
+		"one item":        {items: 1, patience: usual / 10, buyer: itemLast},
+		"skewed items":    {items: 6, patience: usual, buyer: itemLast, skewed: true},
+		"a short timeout": {items: 6, patience: usual / 5, buyer: itemLast},
+		"by Begin":        {items: 6, patience: usual, buyer: itemLast, byBegin: true},
+		"deadlines":       {items: 6, patience: usual, buyer: itemLast, byDeadline: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if name != "item last" {
 				suite.Long(t)
 			}
 			t.Parallel()
-			s := &sale{bed: newFeeBed(), saleShape: shape, lastSale: map[keyspace.Key]time.Duration{}, sold: map[keyspace.Key]int{}}
-			for _, n := range s.Nodes {
-				n.Cost = 3 * time.Microsecond
+			s, orders, calm := runSale(shape)
+			if p99 := orders.quantile(0.99); p99 > 3*calm || orders.failed > 0 {
+				t.Errorf("%d orders failed; their p99 was %v, and is %v", orders.failed, calm, p99)
 			}
-			orders := &runner{bed: s.bed, draw: s.order}
-			orders.arrive(2000)
-			s.run(time.Second)
-			calm, opened := orders.quantile(0.99), s.Now
-			orders.forget()
-			buyers := s.items * buyersPerItem
-			for range buyers {
-				s.After(s.Between(0, time.Second), s.buy)
+			if s.total() < s.items*buyersPerItem {
+				t.Errorf("only %d buyers have finished", s.total())
 			}
-			var ps []time.Duration
-			for range 20 {
-			s.run(time.Second/2)
-			ps = append(ps, orders.quantile(0.99).Round(100*time.Microsecond))
-			orders.waits=nil
+			shape.patience = time.Hour
+			patient, _, _ := runSale(shape)
+			for item := range s.items {
+				if rate, most := s.rate(item), patient.rate(item); rate < 0.9*most && patient.sold[keyspace.Int(int64(-1-item))] > 2*feesPerSecond {
+					t.Errorf("item %d was sold %.0f times a second, and %.0f times to buyers without a timeout", item, rate, most)
+				}
 			}
-			var rates []int
-			for k, n := range s.sold { buyers -= n; rates = append(rates, int(float64(n)/(s.lastSale[k]-opened).Seconds())) }
-			t.Log(calm, ps, "\n", orders.failed, "left", buyers, "timeouts", s.timeouts, s.latest, rates)
+			t.Log(calm, orders.quantile(0.99), s.timeouts, s.rate(0), patient.rate(0), s.rate(s.items-1), patient.rate(s.items-1))
 		})
 	}
+}
+
+func TestFewTimeoutsBringNoPause(t *testing.T) {
+	t.Parallel()
+	s, _, _ := runSale(saleShape{items: 1, patience: time.Second, buyer: itemLast})
+	if s.timeouts < 300 || s.longestPause > 0 {
+		t.Errorf("of %d callers that timed out, one paused for %v", s.timeouts, s.longestPause)
+	}
+}
+
+// The last of a long queue holds a row that the next buyer will want once it has the item. Neither may yield.
+func TestACycleThroughATailEndsAtOnce(t *testing.T) {
+	t.Parallel()
+	d := newFeeBed()
+	payments := &runner{bed: d, draw: func() steps { return rowsThenFee(d.ownRows()) }, mayNotYield: true}
+	payments.addCallers(1000)
+	d.run(time.Second)
+	for _, table := range []int{0, 1} {
+		first, last := d.begin(d.anyClient()), d.begin(d.anyClient())
+		var closed, ended time.Duration
+		end := func(err error) {
+			if errors.Is(err, deadlock.Err) {
+				ended = d.Now
+			}
+			first.release()
+			last.release()
+		}
+		first.lock(0, keyspace.Exclusive, -2, func(error) {
+			first.lock(0, keyspace.Exclusive, -1, func(error) {
+				closed = d.Now
+				first.lock(table, keyspace.Exclusive, -3, end)
+			})
+		})
+		d.run(2 * time.Second)
+		last.lock(table, keyspace.Exclusive, -3, func(error) { last.lock(0, keyspace.Exclusive, -1, end) })
+		if d.run(2 * time.Second); ended == 0 || ended-closed > wire.LongAfter/4 {
+			t.Errorf("with the row in table %d, the cycle closed at %v and ended at %v", table, closed, ended)
+		}
+	}
+}
+
+func TestATailHasNoEdgesWhileItsQueueMoves(t *testing.T) {
+	t.Parallel()
+	d := newFeeBed()
+	payments := &runner{bed: d, draw: func() steps { return rowsThenFee(d.ownRows()) }}
+	payments.addCallers(2)
+	d.run(time.Second)
+	before := d.bytes
+	for range 5000 {
+		d.After(d.Between(0, 100*time.Millisecond), func() { payments.transact(func() {}) })
+	}
+	if d.run(500 * time.Millisecond); d.bytes-before > 100_000 {
+		t.Errorf("the searchers were sent %d bytes", d.bytes-before)
+	}
+	t.Log(d.bytes - before)
 }
