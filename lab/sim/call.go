@@ -277,7 +277,11 @@ func (r *run) start(c *call) {
 	}
 	if r.timeouts && r.OneIn(4) {
 		patience := r.Between(0, oneOf(r.Rand, 4*r.Latency, 20*ms, time.Second))
-		c.Deadline = p.Clock().Add(patience)
+		if isLockTimeout := patience%2 == 1; isLockTimeout {
+			c.Timeout = patience
+		} else {
+			c.Deadline = p.Clock().Add(patience)
+		}
 		p.After(patience, func() { r.cancel(c) })
 	}
 	sent := r.requests

@@ -24,6 +24,7 @@ func (s *Shard) noteNext(w *Wait) {
 		return // with nobody behind it the key is not hot, and its other parts would only be held for longer
 	}
 	if w.parts = askedEarly; w.standing == newcomer {
+		w.queue.noteServed(s.now) // it now changes queues, so the newcomers' would never learn its pace
 		w.standing, w.Early = emptyHanded, s.now
 		s.wake(w)
 	}

@@ -41,6 +41,8 @@ type pauses struct {
 	bestPace time.Duration
 }
 
+func (p *pauses) hasLostCallers() bool { return p.bestPace != 0 }
+
 // shorten cuts a pause to when q will have served those who pause already.
 func (q *keyQueue) shorten(pause time.Duration, now clock.Time) time.Duration {
 	q.bestPace = cmp.Or(q.bestPace, q.pace)

@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"cmp"
 	"container/heap"
 
 	"rowlock/internal/clock"
@@ -10,6 +11,9 @@ import (
 
 // In a queue that is longer than its callers' patience, the oldest call is always about to give up. Served by age, the key would
 // go only to callers with no time left to use it. So a call that is too late for its deadline loses its turn to those that are not.
+//
+// So does one that is about to time out, once others have in its queue. Otherwise each would be brought to the front, and have its keys
+// reserved and its edges reported, just to be withdrawn there.
 
 // turns is a heap of the calls in a tail: by age, and then the late ones, by how much time they have left.
 type turns []*Wait
@@ -18,8 +22,8 @@ func (w *Wait) turnBefore(v *Wait) bool {
 	switch {
 	case w.late != v.late:
 		return v.late
-	case w.late && w.deadline != v.deadline:
-		return w.deadline > v.deadline
+	case w.late && w.givesUp() != v.givesUp():
+		return w.givesUp() > v.givesUp()
 	}
 	return w.olderThan(v)
 }
@@ -27,7 +31,14 @@ func (w *Wait) turnBefore(v *Wait) bool {
 // comesTooLate reports whether w would lack the time to get through the front, hold the key as long as others do, and hear of it.
 // Any of those may meet a stall, so one that has waited for long must have some time to spare.
 func (q *keyQueue) comesTooLate(w *Wait, now clock.Time) bool {
-	return w.deadline != 0 && w.deadline.Sub(now) < (shortFront+2)*q.pace+max(wire.Tick, min(now.Sub(w.Began)/12, wire.LongestBreak))
+	missesDeadline := w.deadline != 0 && w.deadline.Sub(now) < (shortFront+2)*q.pace+max(wire.Tick, min(now.Sub(w.Began)/12, wire.LongestBreak))
+	timesOutFirst := w.timesOut != 0 && q.hasLostCallers() && w.timesOut.Sub(now) < (shortFront+1)*q.pace
+	return missesDeadline || timesOutFirst
+}
+
+// givesUp returns the earlier of the deadline of w and its lock timeout, or 0 if it has neither.
+func (w *Wait) givesUp() clock.Time {
+	return min(cmp.Or(w.deadline, w.timesOut), cmp.Or(w.timesOut, w.deadline))
 }
 
 // mostFoundLate bounds a step. Any that it leaves keep their turns a little longer.

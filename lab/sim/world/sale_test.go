@@ -88,6 +88,8 @@ func (s *sale) takeSteps(t *txn, left steps, deadline time.Duration, then func(e
 	if s.byDeadline {
 		patience = max(deadline-s.Now, time.Microsecond)
 		c.Deadline = t.client.Clock().Add(patience)
+	} else {
+		c.Timeout = patience
 	}
 	t.start(c, invalid, func(err error) {
 		switch {
