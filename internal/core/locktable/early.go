@@ -1,6 +1,10 @@
 package locktable
 
-import "rowlock/internal/core/held"
+import (
+	"cmp"
+
+	"rowlock/internal/core/held"
+)
 
 // A call that spans tables waits for its parts in order. If it asked for the later ones only after its grant, it would keep a hot key
 // for two round trips in place of one. So it is told when it is next, and asks for them early. That is out of order, and could close a cycle
@@ -24,10 +28,17 @@ func (s *Shard) noteNext(w *Wait) {
 		return // with nobody behind it the key is not hot, and its other parts would only be held for longer
 	}
 	if w.parts = askedEarly; w.standing == newcomer {
-		w.queue.noteServed(s.now) // it now changes queues, so the newcomers' would never learn its pace
 		w.standing, w.Early = emptyHanded, s.now
 		s.wake(w)
 	}
+}
+
+// servedFrom returns the queue whose pace a grant to w shows, or nil. A newcomer that has asked early has left its own just before.
+func (w *Wait) servedFrom() *keyQueue {
+	if w.queue == nil || w.Early == 0 {
+		return w.queue
+	}
+	return cmp.Or(w.holding.table.queues.of[queueID{w.queue.id.key, w.queue.id.mode, newcomer}], w.queue)
 }
 
 // recallEarly must follow when a call has been parked on a lock that the given call of b has been granted.

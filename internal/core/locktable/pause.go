@@ -28,8 +28,8 @@ const (
 func (s *Shard) GiveUp(w *Wait) time.Duration {
 	s.retryAt = min(max(s.retryAt, s.now.Add(-retryBurst*retryEvery)).Add(retryEvery), s.now.Add(wire.LongestPause))
 	pause := max(s.retryAt.Sub(s.now), 0)
-	if w.queue != nil {
-		return w.queue.shorten(pause, s.now)
+	if q := w.servedFrom(); q != nil {
+		return q.shorten(pause, s.now)
 	}
 	return pause
 }

@@ -177,7 +177,6 @@ func TestAFlashSaleSparesOtherOrders(t *testing.T) {
 					t.Errorf("item %d was sold %.0f times a second, and %.0f times to buyers without a timeout", item, rate, most)
 				}
 			}
-			t.Log(calm, orders.quantile(0.99), s.timeouts, s.rate(0), patient.rate(0), s.rate(s.items-1), patient.rate(s.items-1))
 		})
 	}
 }
@@ -234,5 +233,4 @@ func TestATailHasNoEdgesWhileItsQueueMoves(t *testing.T) {
 	if d.run(500 * time.Millisecond); d.bytes-before > 100_000 {
 		t.Errorf("the searchers were sent %d bytes", d.bytes-before)
 	}
-	t.Log(d.bytes - before)
 }
