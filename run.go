@@ -28,6 +28,9 @@ const (
 // The transaction may yield (see WithYield). If f fails with ErrYield, Run releases, waits holding nothing until the
 // obstacle has gone, and calls f again. That wait counts as a call for locks under WithLockTimeout.
 //
+// If f fails after a timeout that thousands of others have too, Run returns up to 2 s after its release, as [Txn.Release] does.
+// Once the deadline of ctx has passed, it takes no more than 250 ms in all.
+//
 // Once f has returned nil it may have committed, so it is never called again. Run then releases even if ctx has ended,
 // waits up to 3 s for that, and returns nil or a *ReleaseError. Any other error means that f has not returned nil.
 // If f fails with the ReleaseError of a nested Run, Run returns that, and does not call f again either.

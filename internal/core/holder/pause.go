@@ -26,3 +26,13 @@ func (h *Holder) notePause(br *branch, reply *wire.Reply) {
 		br.route.retryAt = br.txn.retryAt
 	}
 }
+
+// passOnPause is for a call that has finished. A transaction that has since had a grant or been validated has carried on, and will not retry.
+func (h *Holder) passOnPause(t *Txn, c *Call) {
+	switch {
+	case c.op == releaseOp:
+		c.Pause = max(t.retryAt.Sub(h.now), 0)
+	case c.Err == nil && (c.op.locks() || c.op == validateOp):
+		t.retryAt = 0
+	}
+}

@@ -89,12 +89,7 @@ func (c *command) prefetch() {
 }
 
 func (st *stream) concludeWithoutTrust(c *command) {
-	err := c.Call.Err
-	if pause := c.Call.Pause; c.releases && pause > 0 {
-		c.Call.Pause = 0
-		time.AfterFunc(pause, func() { st.land(c) })
-		return
-	}
+	err, pause := c.Call.Err, c.Call.Pause
 	if c.asked != nil {
 		_, _, err = c.outcome(nil)
 	} else if err == holder.ErrWithdrawn {
@@ -105,7 +100,19 @@ func (st *stream) concludeWithoutTrust(c *command) {
 	} else if err != nil {
 		err = c.session.explain(err)
 	}
-	st.reply(c, &pb.Answer{Savepoint: c.savepoint}, err)
+	if pause > 0 {
+		st.replyAfter(pause, c, err)
+	} else {
+		st.reply(c, &pb.Answer{Savepoint: c.savepoint}, err)
+	}
+}
+
+// replyAfter answers a release late, so that its caller does not retry too soon: see holder.Call.Pause.
+func (st *stream) replyAfter(pause time.Duration, c *command, err error) {
+	time.AfterFunc(pause, func() {
+		st.reply(c, &pb.Answer{}, err)
+		st.deliver()
+	})
 }
 
 // tell is session.promiseAll without a goroutine to wait in.

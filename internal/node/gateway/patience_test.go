@@ -4,11 +4,14 @@ import (
 	"context"
 	"strconv"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"rowlock/internal/node/gateway"
 	pb "rowlock/internal/node/gateway/rowlockv1"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
 )
 
 func TestAStreamedCallWithNoPatienceLeftLosesItsTurn(t *testing.T) {
@@ -77,5 +80,26 @@ func (patienceEcho) Stream(_ context.Context, rpc *connect.BidiStream[pb.Command
 			}
 			answers.Answers = append(answers.Answers, answer)
 		}
+	}
+}
+
+// 6,000 calls are cancelled together, which uses up their shard's room for retries for the next 2.5 s.
+func TestAStreamedCrowdThatGivesUpIsAnsweredLate(t *testing.T) {
+	t.Parallel()
+	const crowd, batch = 6000, 500
+	s, table := openStream(t, locksAt(t, localtest.Start(t, local.Config{Nodes: 1}).Nodes()[0].HTTP)), newTable()
+	s.do(lockIn(1, table, 0))
+	var cancels, releases []*pb.Command
+	for txn := uint64(2); txn < 2+crowd; txn++ {
+		cancels = append(cancels, &pb.Command{Request: &pb.Command_Cancel{Cancel: s.send(lockIn(txn, table, 0))}})
+		if releases = append(releases, releaseOf(txn)); txn%batch == 1 {
+			s.do(validateOf(1))
+		}
+	}
+	time.Sleep(100 * time.Millisecond) // the queue has now stopped
+	gaveUp := time.Now()
+	s.do(cancels...)
+	if s.do(releases...); time.Since(gaveUp) < time.Second {
+		t.Errorf("the last release was answered after %v", time.Since(gaveUp))
 	}
 }
