@@ -33,8 +33,8 @@ func (s *Shard) noteNext(w *Wait) {
 	}
 }
 
-// servedFrom returns the queue whose pace a grant to w shows, or nil. A newcomer that has asked early has left its own just before.
-func (w *Wait) servedFrom() *keyQueue {
+// cameThrough returns the queue in which w has done its waiting, or nil. A newcomer that asks early changes queues at the last moment.
+func (w *Wait) cameThrough() *keyQueue {
 	if w.queue == nil || w.Early == 0 {
 		return w.queue
 	}

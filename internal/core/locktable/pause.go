@@ -28,36 +28,38 @@ const (
 func (s *Shard) GiveUp(w *Wait) time.Duration {
 	s.retryAt = min(max(s.retryAt, s.now.Add(-retryBurst*retryEvery)).Add(retryEvery), s.now.Add(wire.LongestPause))
 	pause := max(s.retryAt.Sub(s.now), 0)
-	if q := w.servedFrom(); q != nil {
-		return q.shorten(pause, s.now)
+	if q := w.cameThrough(); q != nil {
+		return q.pauses.shorten(pause, s.now)
 	}
 	return pause
 }
 
 // pauses is what a queue knows of the callers that have given up there.
 type pauses struct {
-	pausing int32 // one more for each that is told to pause, and one fewer for each grant
+	tempo       // of the calls that came through the queue, including those that were granted from another
+	pausing int // one more for each caller that is told to pause, and one fewer for each grant
 	// The best pace of late, or 0 until a caller gives up. The rush itself slows the hand-overs. By that pace, the key would later stand idle.
 	bestPace time.Duration
 }
 
 func (p *pauses) hasLostCallers() bool { return p.bestPace != 0 }
 
-// shorten cuts a pause to when q will have served those who pause already.
-func (q *keyQueue) shorten(pause time.Duration, now clock.Time) time.Duration {
-	q.bestPace = cmp.Or(q.bestPace, q.pace)
-	pace := q.bestPace
-	if hasStopped := now.Sub(q.served) >= wire.LongAfter; hasStopped {
+// shorten cuts a pause to when the queue will have served those who pause already.
+func (p *pauses) shorten(pause time.Duration, now clock.Time) time.Duration {
+	p.bestPace = cmp.Or(p.bestPace, p.pace)
+	pace := p.bestPace
+	if hasStopped := now.Sub(p.served) >= wire.LongAfter; hasStopped {
 		pace = wire.LongAfter
 	}
-	turn := time.Duration(q.pausing) * pace
+	turn := time.Duration(p.pausing) * pace
 	if pause > 0 && turn < wire.LongestPause {
-		q.pausing++
+		p.pausing++
 	}
 	return min(pause, turn)
 }
 
-// noteGrant is given the queue's present pace. The best one is forgotten over a thousand grants or so.
-func (p *pauses) noteGrant(pace time.Duration) {
-	p.pausing, p.bestPace = max(p.pausing-1, 0), min(p.bestPace+p.bestPace/1024, pace)
+// noteServed also forgets the best pace, over a thousand grants or so.
+func (p *pauses) noteServed(now clock.Time) {
+	p.tempo.noteServed(now)
+	p.pausing, p.bestPace = max(p.pausing-1, 0), min(p.bestPace+p.bestPace/1024, p.pace)
 }

@@ -40,9 +40,15 @@ type keyQueue struct {
 	long       bool
 	crowded    bool // see noteCrowd
 
-	pace         time.Duration // between two grants, on average
-	served, sent clock.Time    // the last grant, and the last time that one was called back
-	pauses
+	tempo
+	sent   clock.Time // the last time that one was called back
+	pauses pauses
+}
+
+// A tempo is how fast calls are granted.
+type tempo struct {
+	pace   time.Duration // between two grants, on average
+	served clock.Time    // the last grant
 }
 
 const (
@@ -107,6 +113,7 @@ func (w *Wait) queueFor(o *obstacle) *keyQueue {
 	q := tb.queues.of[id]
 	if q == nil {
 		q = &keyQueue{id: id}
+		q.pauses.served = w.Branch.shard.now
 		tb.queues.put(id, q)
 	}
 	return q
@@ -193,11 +200,10 @@ func (s *Shard) setLong(q *keyQueue, long bool) {
 	}
 }
 
-// noteServed must come before a call leaves q with its grant.
-func (q *keyQueue) noteServed(now clock.Time) {
-	q.pace += (min(now.Sub(q.served), wire.LongAfter) - q.pace) / 8
-	q.served = now
-	q.noteGrant(q.pace)
+// noteServed must come before a call leaves its queue with its grant.
+func (t *tempo) noteServed(now clock.Time) {
+	t.pace += (min(now.Sub(t.served), wire.LongAfter) - t.pace) / 8
+	t.served = now
 }
 
 // leaveQueue lets the next in turn take the place of w.

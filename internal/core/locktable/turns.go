@@ -32,7 +32,7 @@ func (w *Wait) turnBefore(v *Wait) bool {
 // Any of those may meet a stall, so one that has waited for long must have some time to spare.
 func (q *keyQueue) comesTooLate(w *Wait, now clock.Time) bool {
 	missesDeadline := w.deadline != 0 && w.deadline.Sub(now) < (shortFront+2)*q.pace+max(wire.Tick, min(now.Sub(w.Began)/12, wire.LongestBreak))
-	timesOutFirst := w.timesOut != 0 && q.hasLostCallers() && w.timesOut.Sub(now) < (shortFront+1)*q.pace
+	timesOutFirst := w.timesOut != 0 && q.pauses.hasLostCallers() && w.timesOut.Sub(now) < (shortFront+1)*q.pauses.pace
 	return missesDeadline || timesOutFirst
 }
 
