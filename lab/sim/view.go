@@ -213,6 +213,8 @@ func (r *run) look(shard int) {
 	r.noteSilenced(shard, s.branches)
 	r.checkGrowth(v, s.records)
 	r.countPasses(v, s)
+	// A verdict ends with its branch. A client that has not heard of it may begin another.
+	r.verdicts = slices.DeleteFunc(r.verdicts, func(given verdict) bool { return given.shard == shard && !v.has(given.txn) })
 	for _, t := range v.doomed {
 		if !slices.Contains(s.doomed, t) {
 			r.judgeVerdict(t, shard)

@@ -288,3 +288,17 @@ func TestACandidateThatHasDroppedItsCopyIsNotNamedOnItsEarlierAnswers(t *testing
 	s.settle()
 	s.wantStandby("")
 }
+
+func TestAFrozenShardNamesNoCandidateThatHasDroppedItsCopy(t *testing.T) {
+	s := newSite(t, Config{}, Config{}, Config{})
+	a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
+	s.ok(a.connect(1), durable(lockOf(1, 1, 1)))
+	s.noEtcd = true
+	s.propose(b, c)
+	a.adrift = true
+	s.write(Record{Revision: s.record.Revision, Owner: a.name, Epoch: s.record.Epoch})
+	s.propose(b, nil)
+	a.adrift = false
+	s.restoreEtcd()
+	s.wantStandby("")
+}

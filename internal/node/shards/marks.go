@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/core/owner"
 )
@@ -62,7 +63,7 @@ func (a *Agent) claim(shard int, s record.Shard) {
 
 const (
 	// clearWithin is for a write and a save, which take some 15 ms. A mark that stays costs only a recovery, and only after a full stop.
-	clearWithin    = time.Second
+	clearWithin    = placement.CallLimit
 	clearPollEvery = 2 * time.Millisecond
 )
 
