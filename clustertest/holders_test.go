@@ -68,8 +68,8 @@ func awaitReady(t *testing.T, cluster *local.Cluster) {
 	wantErr(t, cluster.WaitReady(ctx), nil)
 }
 
-// loseHolders ends or pauses the owner and the standby of a table together. It returns them, once its shard has no owner.
-func loseHolders(t *testing.T, cluster *local.Cluster, coordinators int, signal syscall.Signal) (holders []int, status api.Status) {
+// loseHolders ends or pauses the owner and the standby of a table together. It returns them, once a shard has no owner.
+func loseHolders(t *testing.T, cluster *local.Cluster, coordinators int, signal syscall.Signal) (holders []int) {
 	t.Helper()
 	table := rowlock.Table(0)
 	for holders = nodesOf(t, cluster, table); slices.Max(holders) < coordinators || slices.Contains(holders, 0); holders = nodesOf(t, cluster, table) {
@@ -78,25 +78,24 @@ func loseHolders(t *testing.T, cluster *local.Cluster, coordinators int, signal 
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, signal} {
 		wantErr(t, errors.Join(cluster.Signal(holders[0], signal), cluster.Signal(holders[1], signal)), nil)
 	}
-	eventually(t, "the shard has no owner", func() bool {
-		status = statusOf(t, cluster, 0)
-		return slices.ContainsFunc(status.Lost, func(l api.LostShard) bool { return l.Shard == int(table) })
-	})
-	return holders, status
+	eventually(t, "a shard has no owner", func() bool { return len(statusOf(t, cluster, 0).Lost) > 0 })
+	return holders
 }
 
 func TestPreparedLocksOutliveTheIncarnationsOfTheirHolders(t *testing.T) {
 	suite.Long(t)
 	pauseHolders := func(t *testing.T, cluster *local.Cluster, coordinators int) {
-		holders, _ := loseHolders(t, cluster, coordinators, syscall.SIGSTOP)
+		holders := loseHolders(t, cluster, coordinators, syscall.SIGSTOP)
 		wantErr(t, cluster.Kill(holders[0]), nil)
 		wantErr(t, errors.Join(cluster.StartNode(holders[0]), cluster.Signal(holders[1], syscall.SIGCONT)), nil)
 	}
-	ownsNothing := func(i int) []string {
-		if i < 3 {
-			return []string{"--capacity", "0"}
+	coordinatorsOwnNothing := func(ownersFlags ...string) func(int) []string {
+		return func(i int) []string {
+			if i < 3 {
+				return []string{"--capacity", "0"}
+			}
+			return ownersFlags
 		}
-		return nil
 	}
 	for name, test := range map[string]struct {
 		config local.Config
@@ -111,12 +110,28 @@ func TestPreparedLocksOutliveTheIncarnationsOfTheirHolders(t *testing.T) {
 			config: local.Config{Nodes: 7}, etcd: true,
 			fault: func(t *testing.T, cluster *local.Cluster) { pauseHolders(t, cluster, 0) },
 		},
-		"the coordinators restart, and begin a new raft group": {
-			config: local.Config{Nodes: 6, Coordinators: 3, Args: ownsNothing},
+		"the coordinators restart, beside scratch owners": {
+			config: local.Config{Nodes: 6, Coordinators: 3, Args: coordinatorsOwnNothing("--scratch")},
 			fault: func(t *testing.T, cluster *local.Cluster) {
 				for _, step := range []func(int) error{cluster.Kill, cluster.StartNode} {
 					wantErr(t, errors.Join(step(0), step(1), step(2)), nil)
 				}
+			},
+		},
+		"an operator recovers a lost quorum": {
+			config: local.Config{Nodes: 7, Coordinators: 3, Args: coordinatorsOwnNothing()},
+			fault: func(t *testing.T, cluster *local.Cluster) {
+				eventually(t, "all are keepers", func() bool {
+					lists := statusOf(t, cluster, 0).Keepers.Lists()
+					return len(lists) == 1 && len(lists[0]) == 7
+				})
+				wantErr(t, errors.Join(cluster.Kill(1), cluster.Kill(2)), nil)
+				seeds := cluster.Seeds()
+				recovery := api.Recover{Coordinators: []string{seeds[0], seeds[3], seeds[4]}, Stopped: []string{"n1", "n2"}}
+				localtest.Eventually(t, "the recovery is accepted", func() bool {
+					_, err := api.Client{}.Recover(t.Context(), seeds[0], recovery)
+					return err == nil
+				})
 			},
 		},
 	} {
@@ -153,7 +168,7 @@ func TestAShardWhoseHoldersHaveBothRestartedWaitsForAnOperator(t *testing.T) {
 	cluster := localtest.Start(t, local.Config{Nodes: 5, Coordinators: 3})
 	prepareEverywhere(t, cluster)
 	sendRivals(t, cluster)
-	holders, _ := loseHolders(t, cluster, 3, syscall.SIGKILL)
+	holders := loseHolders(t, cluster, 3, syscall.SIGKILL)
 	for _, node := range holders {
 		<-cluster.Ended(node)
 		wantErr(t, cluster.StartNode(node), nil)

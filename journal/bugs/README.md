@@ -96,6 +96,8 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Prepared locks went to rivals after a brief outage of two nodes](prepared-locks-went-to-rivals.md) |
+|  | [A frozen shard named a standby that had dropped its copy](a-frozen-shard-named-a-standby-without-a-copy.md) |
 |  | [A row of pgfence could not change its lock table, and the recipe for that did not wait](a-row-could-not-change-its-lock-table.md) |
 |  | [Several slow reads in its batch can make an increment Stale](several-slow-reads-can-make-an-increment-stale.md) |
 |  | [A read is stale for a removal by its own transaction](a-read-is-stale-for-its-own-removal.md) |

@@ -204,8 +204,8 @@ None broke exclusion or a fence. The 33 aborts are new since 2f8b2c89, and all s
 
 | seeds | what the oracle says |
 | --- | --- |
-| 700787344 | A promotion dropped a mirrored transaction. It fails at de84848f too. |
-| 700309879, 700800402 | A copy differs from its owner in a transaction's locks, or in a verdict. Likewise. |
+| 700787344, 700309879 | A promotion dropped a mirrored transaction, or a copy differs from its owner. [Since traced and fixed](a-frozen-shard-named-a-standby-without-a-copy.md). |
+| 700800402 | A shard is opened without a verdict. That was [a fault of the oracle](a-frozen-shard-named-a-standby-without-a-copy.md#a-fault-of-the-oracle). |
 | 700732956, 700899650, 700930946 | Calls had not ended after 30 s. The last two have round trips of over 0.55 s. |
 | 700304407 | A transaction is over its exact limit on a sharded table. |
 | 700572839 | No owner knows of a holder's wait. |

@@ -54,7 +54,11 @@ func (r *run) outlive(n *world.Node) {
 }
 
 // ambushHolders follows each step of a shard's owner. It strikes while a transaction there has called Prepare.
+// It also keeps an owner from hearing that its mark has been cleared.
 func (r *run) ambushHolders(shard int) {
+	if n := r.views[shard].node; r.holderAmbushes > 0 && r.Now < r.length && n.Clearing(shard) && !r.disturbed(r.Now, n.Host|world.Etcd) && r.OneIn(2) {
+		r.Stale(n, time.Second)
+	}
 	hasName := func(b branch) bool { return b.txn.stage != unprepared }
 	if r.holderAmbushes > 0 && r.Now < r.length+5*time.Second && slices.ContainsFunc(r.views[shard].branches, hasName) && r.OneIn(r.moveOdds/2) {
 		r.holderAmbushes--

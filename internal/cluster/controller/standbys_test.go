@@ -163,3 +163,19 @@ func TestASilentStandbyIsReplacedBeforeItsShardMoves(t *testing.T) {
 		t.Errorf("a move calls the candidate off: %+v", moves[0].Shard)
 	}
 }
+
+func TestAMarkedShardWithoutAnHeirIsGivenToNobody(t *testing.T) {
+	s := newScene(3)
+	s.Shards[0].Mark = record.Mark{Holders: [2]string{"a", "b"}, Stream: 7}
+	s.fit[0] = false
+	delete(s.index, "n0")
+	changes := s.place(s.round)
+	s.placeStandbys(s.round, changes)
+	if want := (record.Shard{Epoch: 1, Mark: s.Shards[0].Mark}); changes[0].Shard != want {
+		t.Fatalf("it writes %+v", changes[0].Shard)
+	}
+	s.Shards[0] = changes[0].Shard
+	if changes = s.place(s.round); len(changes) > 0 {
+		t.Errorf("it then writes %+v", changes[0].Shard)
+	}
+}

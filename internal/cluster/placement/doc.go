@@ -11,7 +11,7 @@
 //	/rowlock/map/seating      record.Seating
 //	/rowlock/map/keepers      record.Keepers
 //	/rowlock/map/grantors     record.Coordinators, with an external etcd: the nodes that grant leases
-//	/rowlock/map/marks        record.Marks of the raft group before. Each counts until its shard has a record
+//	/rowlock/map/marks/N      record.Marks of the raft group before, from shard N on. Each counts until its shard has a record
 //	/rowlock/map/closure      record.Closure, once the cluster has been closed
 //	/rowlock/map/ever-marked  true, once a shard has had a mark
 //	/rowlock/map/placed       with an external etcd: the tally of the map's records

@@ -68,6 +68,12 @@ func (n *Node) awaitSave(shard int, revision int64) {
 	})
 }
 
+// Clearing reports whether n has asked etcd to clear a shard's mark, and has yet to hear of that.
+func (n *Node) Clearing(shard int) bool {
+	h := &n.shards[shard]
+	return h.writing != nil && !h.writing.Mark.IsSet() && h.steered.Mark.IsSet()
+}
+
 // StallKeepers keeps them from saving anything for d.
 func (w *World) StallKeepers(d time.Duration) {
 	w.note(SlowKeepers, Etcd, Etcd, d)
