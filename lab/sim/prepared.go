@@ -128,12 +128,12 @@ func (r *run) mayFailAsPrepared(c *call) bool {
 		t.stage != unprepared && errors.Is(c.Err, holder.ErrLimit) && r.Memory < ampleMemory
 }
 
-// needsNewStandby is rule 27.5. It reports whether q may be for a shard where its transaction has no lock, and no branch at a standby.
+// needsNewStandby is rule 27.5. It reports whether q may be for a shard where its transaction has no lock, and no branch at a standby under a saved mark.
 func (r *run) needsNewStandby(q *request) bool {
 	for shard, there := range r.tables[q.table].in {
 		v := &r.views[shard]
 		hasLock := slices.ContainsFunc(v.holds, func(h hold) bool { return h.txn == q.txn })
-		if (q.keys&there != 0 || q.isRange() && r.tables[q.table].id.IsSharded()) && !hasLock && !slices.Contains(v.mirrored, q.txn) {
+		if (q.keys&there != 0 || q.isRange() && r.tables[q.table].id.IsSharded()) && !hasLock && (!slices.Contains(v.mirrored, q.txn) || r.mayAwaitMark(q.txn)) {
 			return true
 		}
 	}

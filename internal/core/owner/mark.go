@@ -21,7 +21,6 @@ import (
 //
 // So every answer was given under a saved mark, with the change at both holders. A later mark names only nodes that have all answered
 // changes, and a new raft group begins with the saved mark or a later one. Whichever mark is in force, either holder is therefore enough.
-// A change that was never answered may be at one holder only, and so may come and go until the shard is settled again.
 type Mark struct {
 	Stream uint64 // from the owner that wrote it to its standby, or 0 if there is no mark
 	Alone  bool   // that owner is the only holder, and Stream is the first of its epoch

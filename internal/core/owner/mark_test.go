@@ -251,3 +251,32 @@ func TestAStandbyThatHasDiscardedACopyWithoutPreparedBranchesTakesOver(t *testin
 	s.failover()
 	b.wantKeyHeld(false)
 }
+
+// The standby lacks the request. It could have been promoted meanwhile, or could yet be.
+func TestAClaimKeepsTheKeysOfAnUnansweredRequestAndLetsNobodyAttach(t *testing.T) {
+	for name, request := range map[string]func(*site, *node, *peer){
+		"a Prepare": func(s *site, a *node, p *peer) {
+			s.ok(p, p.releaseOfPrepared(1))
+			p.Disconnect(p.session)
+			s.nodes[1].deaf = true
+			s.prepare(a)
+		},
+		"a Release": func(s *site, _ *node, p *peer) {
+			s.nodes[1].deaf = true
+			p.waits(p.releaseOfPrepared(1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, a, b := newPairOfMany(t)
+			p, _ := s.prepare(a)
+			request(s, a, p)
+			b.stopped = true
+			s.endIncarnations(a, b)
+			s.pass(2 * wire.DefaultLease)
+			a.wantKeyHeld(true)
+			s.name(s.nodes[2])
+			a.connect(2).gets(wire.Status_LOST, attachOf(1, "x"))
+			s.ok(a.connect(3), lockOf(1, 1, 7))
+		})
+	}
+}

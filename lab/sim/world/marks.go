@@ -107,6 +107,7 @@ func (w *World) Lost(shard int) bool {
 
 // Claimants returns the holders of a shard's mark that are bound to have its prepared locks, without asking them:
 // their processes still run, and have not been sent a later stream.
+// Nor have they been given the shard since it had no mark, which a new raft group may have brought back.
 func (w *World) Claimants(shard int) []*Node {
 	s := w.etcd.shards[shard]
 	return slices.DeleteFunc(s.holders[:], func(n *Node) bool {

@@ -34,7 +34,7 @@ type Node struct {
 	epochs       []uint64             // by shard: the one that it last opened, or 0 if the shard has gone elsewhere
 	shards       []helm
 	streams      map[int][]*stream // by shard
-	latestStream map[int]uint64    // by shard: the highest of which it has been sent a batch
+	latestStream map[int]uint64    // by shard: the highest of which it has been sent a batch, or the first of an epoch that it has begun with no mark
 	touched      uint64            // the shards that the present step may have changed, modulo 64
 	memory       *held.Memory
 	busyWith     map[int]func() // the shards that are being steered or opened, and how to finish that at once

@@ -14,7 +14,7 @@ func (e *etcd) proposeStandbys() {
 	e.After(proposeEvery, e.proposeStandbys)
 	changed := false
 	for shard, s := range e.shards {
-		if (s.Standby == "" && (e.world.Standbys || s.Mark.IsSet()) || s.Silent) && e.propose(shard) { // a move leaves a standby in any world
+		if (s.Standby == "" && e.world.Standbys || s.Silent) && e.propose(shard) { // a move leaves a standby in any world
 			changed = true
 		}
 	}

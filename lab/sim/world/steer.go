@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rowlock/internal/core/owner"
+	"rowlock/internal/net/wire"
 )
 
 // A helm is what a node keeps of a shard beside its core, as package shards does.
@@ -61,6 +62,9 @@ func (n *Node) obey(shard int, order owner.Order) {
 			e.frozen(n, shard, s)
 		}
 	default:
+		if order.Lease == owner.FirstLease && !s.Mark.IsSet() {
+			n.latestStream[shard] = max(n.latestStream[shard], s.Epoch<<wire.FenceCountBits)
+		}
 		n.grantee.Claim(shard, s.Epoch, order.Lease == owner.Inherited)
 		n.After(0, func() { n.open(shard) })
 	}
