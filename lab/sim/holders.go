@@ -54,10 +54,19 @@ func (r *run) outlive(n *world.Node) {
 }
 
 // ambushHolders follows each step of a shard's owner. It strikes while a transaction there has called Prepare.
-// It also keeps an owner from hearing that its mark has been cleared.
+// It also keeps an owner from hearing that its mark has been cleared, and strikes one that has yet to replace a lost holder.
 func (r *run) ambushHolders(shard int) {
 	if n := r.views[shard].node; r.holderAmbushes > 0 && r.Now < r.length && n.Clearing(shard) && !r.disturbed(r.Now, n.Host|world.Etcd) && r.OneIn(2) {
 		r.Stale(n, time.Second)
+	}
+	if n := r.views[shard].node; r.relapses > 0 && r.views[shard].open && n.Record(shard).Mark.IsSet() && n.Record(shard).Standby == "" && r.OneIn(6) {
+		r.relapses--
+		r.StallKeepers(time.Second)
+		r.After(r.Between(0, oneOf(r.Rand, 4*r.Latency, 300*ms)), func() {
+			if r.outlive(n); r.OneIn(2) {
+				r.Recover(false)
+			}
+		})
 	}
 	hasName := func(b branch) bool { return b.txn.stage != unprepared }
 	if r.holderAmbushes > 0 && r.Now < r.length+5*time.Second && slices.ContainsFunc(r.views[shard].branches, hasName) && r.OneIn(r.moveOdds/2) {

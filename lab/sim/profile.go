@@ -47,7 +47,7 @@ type trouble struct {
 	suddenMoves, moveOdds                            int // each comes straight after a step of the shard's owner, of one in so many
 	standbyFaults, standbyAmbushes                   int
 	losses                                           int // of an owner, with a client that waits there
-	holderAmbushes                                   int
+	holderAmbushes, relapses                         int // the latter of an owner that has no standby yet
 	surveys                                          bool
 }
 
@@ -180,7 +180,7 @@ func (p *profile) prepareOften(random *rand.Rand) {
 	p.crowd, p.hotKey, p.scans, p.surveys = 0, false, false, false
 	p.cluster.Standbys, p.cluster.MarkKept = true, rarely(random, 2, 5*ms, 50*ms, 500*ms)
 	p.operations = append(p.operations, slices.Repeat([]operation{prepare}, len(p.operations)/2)...)
-	p.holderAmbushes, p.faults = oneOf(random, 1, 2, 4, 6), oneOf(random, 0, 0, 1, 2)
+	p.holderAmbushes, p.relapses, p.faults = oneOf(random, 1, 2, 4, 6), oneOf(random, 0, 1, 2, 4), oneOf(random, 0, 0, 1, 2)
 }
 
 func newTable(random *rand.Rand, place int) table {

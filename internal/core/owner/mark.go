@@ -16,6 +16,7 @@ import (
 //  2. The write that names a standby, or ends a move, also makes the new pair the holders. A failover keeps the mark.
 //  3. The shard is settled while the keepers have saved the mark, and it names the present pair. Only then is anything answered about
 //     a prepared branch, or are its keys freed. That includes a RELEASE that finds no such branch, since a former holder may have one.
+//     A refusal or a notice promises nothing, and does not wait for that. Otherwise a cycle through its transaction could stay hidden.
 //  4. An owner clears the mark after a long time without prepared branches, or as it stops without any.
 //     From when it has asked for that, the shard is unsettled until a later record is saved.
 //
@@ -35,6 +36,7 @@ type marking struct {
 	clearing     bool          // it has asked for the present record to be replaced by one without the mark
 	lastPrepared clock.Time    // when the shard was last seen with a prepared branch, or was opened
 	lastPaired   clock.Time    // when it lost its standby, or was opened
+	reviewAt     clock.Time    // when some debt stops waiting for the mark, or 0
 	releases     []owedRelease // that wait for the shard to be settled, and have no branch to be a debt of
 }
 
@@ -144,7 +146,11 @@ func (s *shard) tendMark() {
 		s.stir()
 	}
 	m := &s.marking
-	if len(m.releases) == 0 || s.awaitsMark() {
+	if s.isDue(m.reviewAt) {
+		m.reviewAt = 0
+		s.reviewDebts()
+	}
+	if s.tendBy(m.reviewAt); len(m.releases) == 0 || s.awaitsMark() {
 		return
 	}
 	for effort := s.o.slice; effort > 0 && len(m.releases) > 0 && s.o.leased(s.now); effort-- {
@@ -156,6 +162,11 @@ func (s *shard) tendMark() {
 	} else {
 		s.tendBy(s.now)
 	}
+}
+
+func (s *shard) reviewDebtsBy(at clock.Time) {
+	s.marking.reviewAt = earlier(s.marking.reviewAt, at)
+	s.tendBy(at)
 }
 
 // oweAnswerToRelease is for the RELEASE of a prepared transaction that has no branch here, while answers wait for the mark.

@@ -280,3 +280,17 @@ func TestAClaimKeepsTheKeysOfAnUnansweredRequestAndLetsNobodyAttach(t *testing.T
 		})
 	}
 }
+
+func TestARefusalWaitsForNoMark(t *testing.T) {
+	s, a, b := newPairOfMany(t)
+	s.prepare(a)
+	s.failover()
+	p := b.wantLost(1, []uint64{1})
+	s.ok(b.connect(2), lockOf(1, 1, 8))
+	id := p.send(inManner(wire.Manner_NO_WAIT, lockOf(1, 2, 8)))
+	s.settle()
+	p.wantAnswered(id, true)
+	id = p.send(lockOf(1, 3, 9))
+	s.settle()
+	p.wantAnswered(id, false)
+}
