@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"rowlock"
 	"rowlock/internal/clock"
@@ -60,6 +61,9 @@ func (t *Txn) Prepare(ctx context.Context, name string) error {
 	return nil
 }
 
+// displacedWithin ends the Release of an earlier client that has no connections. Its heir would otherwise have no time left for its own calls.
+const displacedWithin = 2 * time.Second
+
 // AttachTo has another client take t over. That one's Recorder must write to the same file.
 func (t *Txn) AttachTo(ctx context.Context, r *Recorder, name string) (*Txn, error) {
 	called := clock.Now()
@@ -72,6 +76,8 @@ func (t *Txn) AttachTo(ctx context.Context, r *Recorder, name string) (*Txn, err
 	}
 	called = clock.Now()
 	if err = t.direct.Err(); err != nil {
+		ctx, cancel := context.WithTimeout(ctx, displacedWithin)
+		defer cancel()
 		err = t.direct.Release(ctx)
 	}
 	t.notePhase(Displaced, called, err)

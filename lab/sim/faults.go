@@ -26,6 +26,7 @@ func (r *run) planFaults() {
 	}
 	r.planLasting()
 	r.planSettings()
+	r.planClosures()
 }
 
 // faultLength favours the lengths around a lease, where the mistakes are.

@@ -85,7 +85,7 @@ func (r *run) auditLostShards() {
 			continue
 		}
 		claimants := r.Claimants(shard)
-		if len(claimants) == 0 && r.OneIn(10) {
+		if len(claimants) == 0 && r.OneIn(10) && r.mayGiveUp() {
 			r.giveUp(shard)
 		}
 		for _, n := range claimants {

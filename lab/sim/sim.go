@@ -5,7 +5,7 @@
 // that has stepped aside; from the clients, until when each trusts its locks. What was asked and granted it learns as an application would.
 // It works out conflicts, bounds, weights and cycles by itself.
 //
-//	what a seed does    profile.go, workload.go, reuse.go, lasting.go, faults.go, holders.go
+//	what a seed does    profile.go, workload.go, reuse.go, lasting.go, faults.go, holders.go, closure.go
 //	what the oracle sees    view.go, graph.go
 //	what it judges    belief.go, outcome.go, victims.go, cycles.go, queues.go, passes.go, yields.go, lease.go, copies.go, mirrors.go, prepared.go, surveys.go
 //	what a fault may cost    excuses.go
@@ -71,6 +71,7 @@ const (
 	Survives    Promise = "a mirrored transaction outlives its owner"
 	Kept        Promise = "a prepared transaction keeps its locks for whoever attaches it"
 	Claimed     Promise = "a shard whose prepared locks survive serves again"
+	Closed      Promise = "a closed cluster grants to a recovery, and to nobody else"
 	NoRevival   Promise = "no transaction that has ended comes back"
 	Unmirrored  Promise = "a short transaction waits for no standby"
 	Surveyed    Promise = "a survey shows only what is there"
@@ -97,6 +98,7 @@ type run struct {
 	*world.World
 	profile
 	callPool
+	closures
 	seed     uint64
 	counts   Counts
 	requests int // that the clients have sent
@@ -226,6 +228,7 @@ func (r *run) audit() {
 	r.auditDoubt()
 	r.auditMirrors()
 	r.auditPrepared()
+	r.auditClosure()
 	r.auditLostShards()
 	r.auditShortCalls()
 	r.auditSlowRoute()
@@ -272,6 +275,9 @@ func (r *run) leftOver() (_ Promise, what string) {
 		if len(t.calls) > 0 && !t.client.Dead {
 			return Clean, fmt.Sprintf("%s has not returned", t.calls[0])
 		}
+	}
+	if r.mayRefuse {
+		return Live, "the cluster has not been closed and reopened"
 	}
 	served := 0
 	for _, n := range r.Nodes {

@@ -83,6 +83,7 @@ func (r *run) begin(c *world.Client, last *txn) {
 	}
 	t.Label = oneOf(r.Rand, "", "", "transfer", longestLabel)
 	t.Durable = r.durableOdds > 0 && r.OneIn(r.durableOdds)
+	t.Recovery = r.closes() && r.OneIn(3)
 	t.hasty = r.overlap && r.OneIn(6)
 	r.next(t)
 }

@@ -94,6 +94,9 @@ func (k *ownKeys) contest(ctx context.Context, rivals *history.Recorder, r *rand
 // try makes each call in a transaction of its own, without waiting.
 func try(ctx context.Context, rivals *history.Recorder, calls ...history.Call) {
 	for _, call := range calls {
+		if ctx.Err() != nil {
+			return
+		}
 		rival := rivals.BeginWith(history.Options{})
 		call.NoWait = true
 		_, _ = rival.Do(ctx, call)

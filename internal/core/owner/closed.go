@@ -8,7 +8,10 @@ import "rowlock/internal/net/wire"
 //  2. A shard is closed only from the start of an epoch. No wait outlives an epoch, so it never grants to an earlier waiter.
 //  3. It opens as soon as its node learns that the cluster has.
 
-func (s *shard) isClosedTo(r *wire.Request) bool { return s.closure != "" && !r.Recovery }
+// isClosedTo lets an AWAIT in, which takes nothing. Its client would take a refusal for the end of the obstacle.
+func (s *shard) isClosedTo(r *wire.Request) bool {
+	return s.closure != "" && !r.Recovery && r.Manner != wire.Manner_AWAIT
+}
 
 // followClosure is rules 2 and 3. Steer asks for the next epoch of a shard that is frozen.
 func (s *shard) followClosure() {

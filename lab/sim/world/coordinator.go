@@ -202,6 +202,9 @@ func (w *World) Recover(others bool) {
 		e.put(shard, e.inNewGroup(shard))
 		e.saved[shard] = e.shards[shard]
 	}
+	if e.closure != "" {
+		e.closure += "'"
+	}
 	e.members, e.joining = nil, ""
 	e.list = lease.List{Group: e.list.Group + "'", Version: e.list.Version + 1}
 	e.publish()

@@ -42,6 +42,7 @@ type placement struct {
 	coordinators []string
 	joining      string // the newcomer of a move
 	setting      time.Duration
+	closure      string
 }
 
 type assignment struct {
@@ -154,7 +155,7 @@ func (e *etcd) swap(by *incarnation, shard int, r owner.Record) {
 	if r.Mark != s.Mark {
 		s.holders = e.holdersOf(r)
 	}
-	s.Record = r
+	s.Record, s.Closure = r, ""
 	e.put(shard, s)
 	if e.publish(); s.move != nil {
 		s.move.between(by.node, s.move.to.node)

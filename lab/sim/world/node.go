@@ -211,7 +211,7 @@ func (n *Node) follow(p placement) {
 	}
 	n.Owner.SetRoutes(routes)
 	for shard, s := range p.shards {
-		if s.Revision != n.shards[shard].steered.Revision {
+		if steered := n.shards[shard].steered; s.Revision != steered.Revision || p.closure != steered.Closure {
 			n.stir(shard)
 		}
 	}

@@ -39,6 +39,7 @@ func (n *Node) steer(shard int) {
 		return
 	}
 	h.steered = n.placement.shards[shard]
+	h.steered.Closure = n.placement.closure
 	var order owner.Order
 	self := n.self(shard, h.steered)
 	n.inSlices(shard, func() { order = n.Owner.Steer(shard, self, h.steered.Record, n.Clock()) }, func() { n.obey(shard, order) })
@@ -125,7 +126,11 @@ func (n *Node) drop(shard int) {
 func (n *Node) OpenedUnder(shard int) owner.Record { return n.shards[shard].opened }
 
 // Record returns that of a shard, as n has last acted on it.
-func (n *Node) Record(shard int) owner.Record { return n.shards[shard].steered.Record }
+func (n *Node) Record(shard int) owner.Record {
+	r := n.shards[shard].steered.Record
+	r.Closure = "" // which is no part of the record in etcd
+	return r
+}
 
 // Keeps reports whether n still has all the branches of the epoch that it last opened, be that served or frozen.
 func (n *Node) Keeps(shard int) bool {
