@@ -40,7 +40,7 @@ type Stats struct {
 	RequestTimes map[int64]int64 `json:"request_times_us"`
 
 	Shards []ShardStats `json:"shards"`           // those that it serves
-	Sealed []int        `json:"sealed,omitempty"` // the shards of which it keeps only the prepared locks, for a claim
+	Sealed []int        `json:"sealed,omitempty"` // the shards that it may claim if they are lost
 
 	CPUSeconds float64 `json:"cpu_seconds"` // user and system
 	RSS        int64   `json:"rss"`
