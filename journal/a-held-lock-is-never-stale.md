@@ -42,7 +42,9 @@ The attempt that was undone lacked the question in step 1. It excused a grant th
 | Accept a write whose stamp is between *f* and *h* | `balance = $1` would silently undo the transaction's own credit. A replaced row has no stamp at all, and may be a rival's. |
 | An exact record of every rollback | It grew by 2,888 KiB for 150,000 rollbacks. The record now has 4,096 spans and 10,000 keys, and beyond that doubts some grants. A grant in doubt is treated as before. |
 
-## A wrong guess
+## Wrong guesses
+
+A stamp from after the snapshot was at first blamed on the caller in a `Read` too. But there it can be an earlier holder's, so `Run` gave up on a busy row. Only a write is judged so.
 
 Each row's excuse was at first to be found by its position among the locked rows. But an id may have no row, and a `Read` that ends in `ErrNoRow` still commits its stamps. The next row would have got the excuse of another shard. The statement now says which id each row is of.
 

@@ -69,6 +69,11 @@ func TestAGrantOutlivesItsTransactionsLaterUses(t *testing.T) {
 
 func TestAnEarlierGrantPassesNoRival(t *testing.T) {
 	play(t, map[string]func(bank){
+		"if it was built from its fields": func(b bank) {
+			earlier := b.grant(1)
+			b.read(1)
+			b.wantStale(b.readAt(pgx.ReadCommitted, rowlock.Grant{Cluster: earlier.Cluster, Fence: earlier.Fence}, 1))
+		},
 		"that has incremented beside it": func(b bank) {
 			txn := b.begin()
 			shared := b.hold(txn, rowlock.Increment, 1)
@@ -127,6 +132,18 @@ func TestRunGivesUpOnARefusalThatNoRivalHasCaused(t *testing.T) {
 				return cmp.Or(err, results.Close())
 			})
 			b.wantStillHeld(err)
+		},
+		"but not if earlier holders keep stamping the row after its snapshot": func(b bank) {
+			attempts := 0
+			b.must(pgfence.Run(b.Context(), b.locks, func(ctx context.Context, txn *rowlock.Txn) error {
+				tx := b.snapshot(pgx.RepeatableRead)
+				defer tx.Rollback(ctx)
+				if attempts++; attempts < 5 {
+					b.read(1)
+				}
+				_, _, err := pgfence.Read(ctx, tx, accounts, b.hold(txn, rowlock.Exclusive, 1), []int64{1}, "balance", pgx.RowTo[int64])
+				return err
+			}))
 		},
 		"but not if the next attempt passes": func(b bank) {
 			lost := false

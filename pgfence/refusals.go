@@ -15,7 +15,7 @@ func (e selfRefusal) Unwrap() error { return e.PgError }
 
 // explain makes sure that err is Stale only if the locks may have been lost. It refuses all that PostgreSQL has refused.
 func (s Stamp[ID]) explain(err error, writing bool) error {
-	if (Stale(err) || writing && stampIsTooNew(err)) && s.held(writing) {
+	if Stale(err) && s.held(writing) {
 		return despiteLock(err)
 	}
 	return err
@@ -51,6 +51,9 @@ func stampIsTooNew(err error) bool {
 func (s Stamp[ID]) queue(batch *pgx.Batch, sql string, args ...any) {
 	batch.Queue(sql, args...).Fn = func(results pgx.BatchResults) error {
 		_, err := results.Exec()
+		if stampIsTooNew(err) && s.held(true) { // unlike a read, a write meets no earlier holder's stamp
+			return despiteLock(err)
+		}
 		return s.explain(err, true)
 	}
 }
