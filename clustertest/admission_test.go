@@ -137,9 +137,9 @@ func TestCallsForAnAbsentShardLeaveTheOthersTheirRoom(t *testing.T) {
 // their way to it (rule 11.5), and those begin again. The client may refuse none, and once they all wait nor may the node.
 func TestCallersThatWaitForLocksAreNoOverload(t *testing.T) {
 	suite.Long(t)
-	const burst = admission.BurstRoom * 6 / 10
+	const burst = 66_000
 	cluster := localtest.Start(t, local.Config{})
-	c, table := dial(t, cluster, rowlock.WithLease(time.Minute)), newTable()
+	c, table := dial(t, cluster, rowlock.WithLease(time.Minute), rowlock.WithBurst(110_000)), newTable()
 	holder := dial(t, cluster, rowlock.WithLease(time.Minute)).Begin()
 	_, err := holder.LockTable(soon(t), table, x)
 	wantErr(t, err, nil)
@@ -184,7 +184,7 @@ func TestAFirstCallThatWaitsBehindAPileEndsLikeAnyOther(t *testing.T) {
 	_, err := holder.LockTable(soon(t), table, x)
 	wantErr(t, err, nil)
 	var callers sync.WaitGroup
-	for key := range int64(3 * admission.Window) {
+	for key := range int64(3 * admission.MostWindow) {
 		callers.Go(func() {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
@@ -204,7 +204,7 @@ func TestAFirstCallThatWaitsBehindAPileEndsLikeAnyOther(t *testing.T) {
 	}
 	callers.Wait()
 	release(t, holder)
-	eventually(t, "no call is pending", func() bool { return driver.UnwrapClient(c).Pending() == 0 })
+	eventually(t, "no call is pending", func() bool { return driver.UnwrapClient(c).Admission.Pending() == 0 })
 	_, err = c.Begin().LockTable(soon(t), table, x)
 	wantErr(t, err, nil)
 }
@@ -226,7 +226,7 @@ func TestTransactionsInDoubtKeepNoNewOneInTheLobby(t *testing.T) {
 		}
 		return conn, err
 	}))
-	txns := make([]*rowlock.Txn, admission.Window)
+	txns := make([]*rowlock.Txn, admission.MostWindow)
 	for i := range txns {
 		txns[i] = c.Begin()
 		lock(t, txns[i], absent, x, int64(i))
@@ -239,7 +239,7 @@ func TestTransactionsInDoubtKeepNoNewOneInTheLobby(t *testing.T) {
 		go txn.TryLock(t.Context(), present, x, rowlock.Int(int64(i)))
 	}
 	eventually(t, "all are granted", func() bool {
-		return total(t, cluster, func(s api.Stats) int64 { return int64(s.Txns) }) == 2*admission.Window
+		return total(t, cluster, func(s api.Stats) int64 { return int64(s.Txns) }) == 2*admission.MostWindow
 	})
 	lock(t, c.Begin(), present, x, -1)
 }

@@ -35,6 +35,14 @@ groups:
         annotations:
           summary: Tables have been jammed for a minute, and keep calls awaiting admission. Run "rowlock status".
 
+      - alert: RowlockClientsOverloaded
+        # The refusals after one stall are over within seconds, and page nobody.
+        expr: sum(rate(rowlock_client_refusals_total[2m])) > 1 or sum(rate(rowlock_client_behind_seconds_total[2m])) > 0.5
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: Clients refuse new transactions, or keep them waiting behind a pile of calls. Run "rowlock status".
+
       - alert: RowlockPreparedBlocksOthers
         # No lease and no idle limit ends it, and its waiters may each give up too soon for any other alert.
         expr: max(max_over_time(rowlock_prepared_blocker_age_seconds[2m])) > 60

@@ -4,7 +4,7 @@
 - **Options.** The five timed modes; a smaller window; a window for calls that return from a backlog; one small room; one large room; a room that follows counts.
 - **Choice.** The last. Refusals cut the room, admissions give it back, and it is whole again once the client has time to spare.
 - **Deciding number.** After a stall, 537 transactions failed, where 12,758 had.
-- **Status.** It stands. **It does not make the drill pass on cores that cannot carry its load.**
+- **Status.** Replaced by [a room that follows the rate](jams.md). **It did not make the drill pass on cores that cannot carry its load.**
 
 *The code of what lost.* The timed modes are in c4073806. The windows were a constant, and the other options were not built.
 

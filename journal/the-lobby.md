@@ -4,7 +4,7 @@
 - **Options.** Fewer calls under way, in the client or by the owner's credit; the newest first; a smaller first pile; priority for admitted work.
 - **Choice.** All four. About 1,000 calls are worked on, and further new transactions wait in a lobby. A busy owner narrows its windows at 2 ms.
 - **Deciding number.** With 50,000 callers, the transactions that met another fell from 8% to 0.2%, and the owners' CPU for each from 30 µs to 19.
-- **Status.** It stands, with [priority for admitted work](a-full-process.md) added since. The figures here are from before that.
+- **Status.** It stands, with [priority for admitted work](a-full-process.md) and [a window that follows conflicts](jams.md) added since. The figures here are from before that.
 
 *The code of what lost.* The first rules are in 353e763b. The other trials changed only constants.
 

@@ -123,6 +123,12 @@ func health(s api.Status) string {
 		j := s.Jams[0]
 		troubles = append(troubles, fmt.Sprintf("JAMMED: table %s has kept calls awaiting admission for %s", j.Table, elapsed(j.LastedMs)))
 	}
+	switch {
+	case slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Stats != nil && n.Stats.ClientsRefusing }):
+		troubles = append(troubles, "OVERLOADED: clients are refusing new transactions")
+	case slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Stats != nil && n.Stats.ClientsBehind }):
+		troubles = append(troubles, "OVERLOADED: new transactions wait in their clients behind a pile of calls")
+	}
 	return cmp.Or(strings.Join(troubles, "; "), "ready")
 }
 

@@ -23,3 +23,15 @@ func TestTheStatusSaysThatAFullStartWouldWaitForASilentCoordinator(t *testing.T)
 		}
 	}
 }
+
+func TestTheStatusShowsOverloadedClients(t *testing.T) {
+	for want, stats := range map[string]*api.Stats{
+		"ready":                                {},
+		"OVERLOADED: clients are refusing":     {ClientsRefusing: true, ClientsBehind: true},
+		"OVERLOADED: new transactions wait in": {ClientsBehind: true},
+	} {
+		if got := health(api.Status{Ready: true, Nodes: []api.NodeStatus{{}, {Stats: stats}}}); !strings.HasPrefix(got, want) {
+			t.Errorf("it says %q, want %q", got, want)
+		}
+	}
+}

@@ -49,6 +49,7 @@ func (n *node) stats() api.Stats {
 		s.Probes, s.Refused, s.Reaped = from.Probes, from.Refused, from.Reaped
 		s.Sealed = from.Sealed
 		s.Outside, s.Yields, s.RequestTimes = from.Outside, from.Yields, a.Server.RequestTimes()
+		s.ClientsRefusing, s.ClientsBehind = from.ClientOverload.Refusing, from.ClientOverload.IsBehind
 		jams := a.Server.Jams()
 		for _, j := range jams[:min(len(jams), api.MaxJams)] {
 			s.Jams = append(s.Jams, api.Jam{Node: n.self.Name, Shard: j.Shard, Table: j.Table.String(), LastedMs: j.Lasted.Seconds() * 1000,

@@ -105,6 +105,8 @@ func TestRoughWorkloadsOnClustersOfTheirOwn(t *testing.T) {
 		"skewed --rate 300 --fault idle --private --rows 20000 --one-in 10": "stall_s waiters longest_call_us",
 		"skewed --callers 20 --fault cut --sharded --round-trip 2ms":        "stall_s txn_per_s elsewhere_percent",
 		"surge --callers 1 --load 0.05 --surge 0.1":                         "peak_per_s surge_done_percent",
+		"client-stall --rate 300":                                           "stall_s pile",
+		"overload --callers 1 --load 0.05 --surge 0.1":                      "peak_per_s surge_done_percent",
 		"stall --rate 300":                                                  "stall_s pile",
 		"deep --rate 100 --fault pause --open 100":                          "stall_s pile",
 		"skewed --rate 300 --fault outside --will-lose 0,1":                 "stall_s elsewhere_percent elsewhere_worst_half_second_p99_us",

@@ -193,7 +193,7 @@ func (c *Config) roughFlags(f *pflag.FlagSet, pattern workload.Pattern) {
 	f.IntVar(&c.OneIn, "one-in", c.OneIn, "with --rows, one transaction in `N` needs a settled row as its last step; 0 for none")
 	f.BoolVar(&c.Private, "private", false, "begin each transaction with a lock that nobody else wants")
 	f.StringVar(&c.Fault, "fault", c.Fault, "kill, pause or cut off an owner (kill, pause, cut), hold the hottest keys (idle) or every tenth (settle), "+
-		"pause most coordinators (quorum), add load (surge), or leave it to you (outside)")
+		"pause most coordinators (quorum), stall a client (client), add load (surge), or leave it to you (outside)")
 	c.Shares.flags(f)
 	f.IntSliceVar(&c.WillLose, "will-lose", nil, "with --fault outside, the `shards` whose owners you will make fail at --fault-at")
 	f.DurationVar(&c.FaultAt, "fault-at", c.FaultAt, "when the fault or the waiting begins; 0 for halfway")

@@ -143,6 +143,10 @@ var presets = append([]preset{
 	{"surge", "Uniform transactions through Run, offered for a while at a multiple of their peak rate",
 		"surge_done_percent", workload.Uniform(1000), surgeDefaults},
 	{"stall", "Uniform transactions through Run, while most coordinators pause", "p99_back_s", workload.Uniform(1000), stallDefaults},
+	{"client-stall", "Transfers on skewed keys through Run, at 0.7 of their peak, while one of four clients stands still",
+		"p99_back_s", workload.Crowded(256), clientStallDefaults},
+	{"overload", "Transfers on skewed keys through Run, offered for a while at a multiple of their peak rate",
+		"surge_done_percent", workload.Crowded(256), skewedSurgeDefaults},
 	{"large-step", "How long unrelated calls wait beside one very large request", "longest_wait_us", workload.Short{Tables: 1, Rate: 1000},
 		func(c *Config) {
 			c.Case, c.Scale, c.Nodes, c.Clients, c.Duration = stepCases[0].name, 1, 1, 2, 5*time.Second
@@ -163,7 +167,7 @@ const (
 
 // isRough reports whether the workload is meant to go wrong. Such a one has more flags, and a result with a timeline.
 func (p preset) isRough() bool {
-	return p.short.Pattern != "" || slices.Contains([]string{"rough-night", "surge", "stall"}, p.name)
+	return p.short.Pattern != "" || slices.Contains([]string{"rough-night", "surge", "stall", "client-stall", "overload"}, p.name)
 }
 
 func presetNamed(name string) preset {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"rowlock"
+	"rowlock/internal/clock"
 	"rowlock/internal/core/admission"
 	"rowlock/internal/core/holder"
 	pb "rowlock/internal/node/gateway/rowlockv1"
@@ -42,7 +43,7 @@ const (
 
 func openStream(ctx context.Context, locks pb.LocksClient) (_ publicWay, err error) {
 	c := &publicStream{
-		due: notify.New(), admission: admission.New(1, admission.DefaultMaxOpen), window: make(chan struct{}, mostBeginning),
+		due: notify.New(), admission: admission.New(1, admission.DefaultMaxOpen, admission.DefaultBurst), window: make(chan struct{}, mostBeginning),
 		marks: map[uint64]int{}, out: map[uint64]chan *pb.Answer{},
 	}
 	c.ctx, c.stop = context.WithCancelCause(ctx)
@@ -55,7 +56,7 @@ func openStream(ctx context.Context, locks pb.LocksClient) (_ publicWay, err err
 }
 
 func (c *publicStream) enterWindow(ctx context.Context) error {
-	if c.admission.Admit(0, func() time.Duration { return admission.Forever }) != admission.Admitted {
+	if c.admission.Admit(0, clock.Now()) != admission.Admitted {
 		return holder.ErrFull
 	}
 	defer c.admission.Leave()
@@ -65,7 +66,6 @@ func (c *publicStream) enterWindow(ctx context.Context) error {
 	case c.window <- struct{}{}:
 	case <-c.ctx.Done(): // the call then fails
 	case <-ctx.Done():
-		ticket.Wasted()
 		return ctx.Err()
 	}
 	return nil

@@ -43,6 +43,17 @@ func stallDefaults(c *Config) {
 	c.Open, c.LockTimeout = 0, 10*time.Second // no lock outlasts that
 }
 
+func clientStallDefaults(c *Config) {
+	stallDefaults(c)
+	c.Fault, c.Load, c.Clients = stillClient, 0.7, 4
+}
+
+func skewedSurgeDefaults(c *Config) {
+	c.StallFor = 10 * time.Second
+	overloadDefaults(c)
+	c.Fault, c.Load, c.Surge, c.Clients, c.LockTimeout = surge, 0.7, 2, 4, 10*time.Second
+}
+
 func (c Config) validateShares() error {
 	switch {
 	case min(c.Load, c.Surge, c.Peak) < 0 || c.Fault == surge && c.Surge <= c.Load:

@@ -34,6 +34,8 @@ type Env struct {
 	Report      func(Outcome) // called from many goroutines; may be nil
 
 	LullStart, LullEnd clock.Time // open loops begin nothing in between
+	// The callers of the first client stand still in between, and then all begin at once.
+	StillFrom, StillUntil clock.Time
 	// Lost, if set, says whether a key is in a shard that a fault takes away at some time in the run.
 	Lost func(keyspace.Table, keyspace.Key) bool
 }

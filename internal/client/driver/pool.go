@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/admission"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
@@ -35,8 +36,7 @@ const (
 // Messages that are spread over more links share fewer packets and wake more threads. So all transactions
 // go to the first driver for as long as that keeps up, unless cores stand idle. One that is out of use sends nothing.
 type Pool struct {
-	// Pending returns how many calls wait for the service. It may be replaced before the first transaction.
-	Pending func() int64
+	Admission *admission.Control
 
 	inUse      atomic.Pointer[[]*Driver] // the first few of all
 	nextReview atomic.Int64              // a clock.Time
@@ -57,7 +57,8 @@ func Start(ctx context.Context, config Config) (*Pool, error) {
 		first.close()
 		return nil, err
 	}
-	p := &Pool{Pending: func() int64 { return 0 }, all: []*Driver{first}, reviewed: clock.Now()}
+	p := &Pool{Admission: admission.New(first.shards, config.MaxOpen, config.Burst), all: []*Driver{first}, reviewed: clock.Now()}
+	first.With(func(*holder.Holder, clock.Time) { first.admission = p.Admission })
 	p.use(1)
 	return p, nil
 }
@@ -135,7 +136,7 @@ func (p *Pool) review(now clock.Time) {
 	}
 	// The callers need cores too, and more of them than the drivers do.
 	most := min(max(runtime.GOMAXPROCS(0)/2, 1), maxDrivers)
-	p.use(min(max(driversFor(float64(worked)/float64(elapsed), p.Pending()), p.driversAtEase(elapsed, now)), most))
+	p.use(min(max(driversFor(float64(worked)/float64(elapsed), p.Admission.Pending()), p.driversAtEase(elapsed, now)), most))
 }
 
 func (p *Pool) driversAtEase(elapsed time.Duration, now clock.Time) int {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 )
 
 // A hall is a Control with the calls that are inside, in the order in which they came in.
@@ -24,7 +25,12 @@ type visitor struct {
 func (v *visitor) LetIn()       { v.hall.inside = append(v.hall.inside, v) }
 func (v *visitor) IsLate() bool { return v.late }
 
-func newHall() *hall { return &hall{Control: New(shards, DefaultMaxOpen)} }
+// newHall has the widest window.
+func newHall() *hall {
+	h := &hall{Control: New(shards, DefaultMaxOpen, DefaultBurst)}
+	h.widened.Store((MostWindow - leastWindow) * stepsPerCall)
+	return h
+}
 
 func (h *hall) arrive(n, shard int) (visitors []*visitor) {
 	for range n {
@@ -49,9 +55,9 @@ func (h *hall) serve() *visitor {
 
 func TestAPileIsServedInOrderAndAWindowAtATime(t *testing.T) {
 	h := newHall()
-	pile := h.arrive(5*Window, 0)
+	pile := h.arrive(5*MostWindow, 0)
 	for i, v := range pile {
-		if want := min(Window, len(pile)-i); len(h.inside) != want || h.serve() != v {
+		if want := min(MostWindow, len(pile)-i); len(h.inside) != want || h.serve() != v {
 			t.Fatalf("call %d is out of order, or %d are inside and not %d", i, len(h.inside), want)
 		}
 	}
@@ -67,13 +73,13 @@ func TestWhoIsLetInNext(t *testing.T) {
 	}{
 		"a call is served":       {func(h *hall, _ []*visitor) { h.serve() }, 0},
 		"a call steps aside":     {func(h *hall, _ []*visitor) { h.inside[0].ticket.StepAside() }, 0},
-		"a call's shard is away": {func(h *hall, _ []*visitor) { h.inside[0].ticket.AwaitShard(1, false) }, 0},
+		"a call's shard is away": {func(h *hall, _ []*visitor) { h.inside[0].ticket.AwaitShard(false) }, 0},
 		"the oldest is late":     {func(h *hall, w []*visitor) { w[0].late = true; h.serve() }, 2},
 		"the oldest has left":    {func(h *hall, w []*visitor) { w[0].entry.Leave(); h.serve() }, 1},
 		"one is hurried":         {func(_ *hall, w []*visitor) { w[1].entry.Hurry(); w[1].entry.Hurry() }, 1},
 	} {
 		h := newHall()
-		last := h.arrive(Window, 0)[Window-1]
+		last := h.arrive(MostWindow, 0)[MostWindow-1]
 		waiting := h.arrive(3, 0)
 		tc.event(h, waiting)
 		if got := h.inside[slices.Index(h.inside, last)+1:]; !slices.Equal(got, waiting[tc.want:][:1]) || got[0].entry.Leave() {
@@ -85,13 +91,69 @@ func TestWhoIsLetInNext(t *testing.T) {
 func TestStuckShardsLeaveAnotherItsShareOfTheWindow(t *testing.T) {
 	for _, stuck := range []int{1, shards / 4} {
 		h := newHall()
-		for i := range 10 * Window {
+		for i := range 10 * MostWindow {
 			h.arrive(1, i%stuck)
 		}
 		before := len(h.inside)
-		if h.arrive(Window, shards-1); len(h.inside)-before < Window/(stuck+1)*3/4 {
+		if h.arrive(MostWindow, shards-1); len(h.inside)-before < MostWindow/(stuck+1)*3/4 {
 			t.Errorf("beside %d stuck shards, another has %d calls inside", stuck, len(h.inside)-before)
 		}
+	}
+}
+
+func TestTheWindowNarrowsOnlyWhileCallsAreSlowAndInConflict(t *testing.T) {
+	for name, tc := range map[string]struct {
+		queued        time.Duration
+		conflictEvery int
+		want          int
+	}{
+		"slow, and often in conflict":  {time.Second, 10, leastWindow},
+		"slow, and seldom in conflict": {time.Second, 1000, MostWindow},
+		"quick, and often in conflict": {time.Millisecond, 10, MostWindow},
+	} {
+		for _, h := range []*hall{newHall(), {Control: New(shards, DefaultMaxOpen, DefaultBurst)}} {
+			h.arrive(30*MostWindow, 0)
+			for i := range 20 * MostWindow {
+				if v := h.serve(); i%tc.conflictEvery == 0 {
+					v.ticket.NoteConflict(tc.queued)
+				}
+			}
+			if len(h.inside) != tc.want {
+				t.Errorf("%s: %d are inside, want %d", name, len(h.inside), tc.want)
+			}
+		}
+	}
+}
+
+func TestCallsThatReturnFromAnAbsenceTakeUpTheWindowButNoRoom(t *testing.T) {
+	c := newClient(DefaultMaxOpen, DefaultBurst)
+	waiting, returned := c.awaitAbsentShard(2*MostWindow, false), 0
+	for returned < len(waiting) && waiting[returned].Return() {
+		returned++
+	}
+	if returned != leastWindow || c.Pending() != 0 {
+		t.Fatalf("%d have returned, and %d are pending", returned, c.Pending())
+	}
+	if waiting[0].Served(); !waiting[returned].Return() {
+		t.Error("a call that ends makes no room for the next")
+	}
+}
+
+// The window is full when a call arrives, and empty by the time that the call joins its lobby.
+func TestALullLeavesNoShardALargerShare(t *testing.T) {
+	h := newHall()
+	h.arrive(MostWindow, 0)
+	late := &visitor{hall: h}
+	late.entry = h.Arrive(0, &late.ticket)
+	for len(h.inside) > 0 {
+		h.serve()
+	}
+	late.entry.Join(late)
+	for i := range 10 * MostWindow {
+		h.arrive(1, i%shards)
+	}
+	if len(h.inside) > MostWindow+shards {
+		t.Errorf("%d are inside", len(h.inside))
 	}
 }
 
@@ -102,12 +164,12 @@ func (s sleeper) IsLate() bool { return rand.N(2) == 0 }
 
 // A lost wake-up would hang it.
 func TestNobodyIsLeftInALobby(t *testing.T) {
-	c := New(4, DefaultMaxOpen)
-	for range Window {
+	c := New(4, DefaultMaxOpen, DefaultBurst)
+	for range MostWindow {
 		c.Enter(0)
 	}
 	var callers sync.WaitGroup
-	for range Window {
+	for range MostWindow {
 		callers.Go(func() {
 			for range 10 {
 				var ticket Ticket
@@ -121,7 +183,7 @@ func TestNobodyIsLeftInALobby(t *testing.T) {
 			}
 		})
 	}
-	if callers.Wait(); c.all.pending() != Window || c.all.inside() != Window {
+	if callers.Wait(); c.all.pending() != MostWindow || c.all.inside() != MostWindow {
 		t.Errorf("the count is %x", c.all.Load())
 	}
 }

@@ -130,7 +130,7 @@ func TestAClientWhoseConnectionWasSlowToMakeSaysThatItIsFar(t *testing.T) {
 
 func TestAnAbsenceThatOutlastsAFailoverShedsTheNewestOfItsPile(t *testing.T) {
 	const excess = 100
-	r, control := newRig(t), admission.New(shards, admission.DefaultMaxOpen)
+	r, control := newRig(t), admission.New(shards, admission.DefaultMaxOpen, admission.DefaultBurst)
 	r.Disconnected(r.link, r.conn, errors.New("broken"), r.clock)
 	r.lock(r.begin(), 0)
 	r.pass(wire.LongAfter, false)

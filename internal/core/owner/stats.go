@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -50,6 +51,40 @@ type Stats struct {
 	Shards                 []ShardStats // those that it serves
 	Sealed                 []int        // those that it may claim: it keeps only their prepared branches, or knows that they had none
 	Overloaded             bool
+	ClientOverload         ClientOverload
+}
+
+// ClientOverload is what clients have said of their own overload. Each tells just one node of each refusal, so the figures of all nodes add up.
+type ClientOverload struct {
+	Refusals           uint64        // of transactions, in total
+	Behind             time.Duration // the total of the times for which new transactions have had to wait behind a pile
+	Refusing, IsBehind bool          // some client has said so within overloadShown
+}
+
+// overloadShown outlasts the pause between two reports of one client.
+const overloadShown = 2 * time.Second
+
+type clientOverload struct {
+	refusals, behindMs         atomic.Uint64
+	refusingUntil, behindUntil atomic.Int64 // each a clock.Time
+}
+
+func (c *clientOverload) note(r *wire.Request, now clock.Time) {
+	if r.Refusals > 0 {
+		c.refusals.Add(uint64(r.Refusals))
+		raise(&c.refusingUntil, now.Add(overloadShown))
+	}
+	if r.BehindMs > 0 {
+		c.behindMs.Add(uint64(r.BehindMs))
+		raise(&c.behindUntil, now.Add(overloadShown))
+	}
+}
+
+func (c *clientOverload) read(now clock.Time) ClientOverload {
+	return ClientOverload{
+		Refusals: c.refusals.Load(), Behind: time.Duration(c.behindMs.Load()) * time.Millisecond,
+		Refusing: now < clock.Time(c.refusingUntil.Load()), IsBehind: now < clock.Time(c.behindUntil.Load()),
+	}
 }
 
 // ShardStats describe one shard. Calls are counted from when it came to this node.
@@ -63,7 +98,7 @@ type ShardStats struct {
 
 // Stats takes time in proportion to the shards, not the locks.
 func (o *Owner) Stats(now clock.Time) Stats {
-	stats := Stats{Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Overloaded: o.overloaded(now)}
+	stats := Stats{Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Overloaded: o.overloaded(now), ClientOverload: o.ofClients.read(now)}
 	for _, s := range o.shards {
 		s.look(now, func() { s.addTo(&stats) })
 	}

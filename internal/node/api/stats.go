@@ -27,6 +27,10 @@ type Stats struct {
 	Clients    int   `json:"clients"`
 	Jams       []Jam `json:"jams"` // the longest, up to MaxJams
 
+	// In the last 2 s, a client has told this node that it refuses new transactions as overload; or that they wait behind a pile of calls.
+	ClientsRefusing bool `json:"clients_refusing,omitempty"`
+	ClientsBehind   bool `json:"clients_behind,omitempty"`
+
 	Calls     uint64 `json:"calls"`
 	Waits     uint64 `json:"waits"`
 	GapWaits  uint64 `json:"gap_waits"` // waits caused only by a gap in a coarsened range

@@ -92,6 +92,8 @@ var (
 	ownerUnreachableReportsTotal      = describe("owner_unreachable_reports_total", "The same reports, by the address of the shard's owner.", "owner")
 	unreachableReportsTotal           = describe("unreachable_reports_total", "Times that a client has asked this node about a shard that it cannot reach.")
 	jammedTables                      = describe("jammed_tables", "Tables that have kept calls awaiting admission for a second or more, without a break.")
+	clientRefusalsTotal               = describe("client_refusals_total", "Transactions that clients have refused as overload. A client reports each to one node.")
+	clientBehindSecondsTotal          = describe("client_behind_seconds_total", "Time for which clients have had more calls piled up than they serve in 0.2 s. Its rate is how many clients are behind.")
 	longestJamSeconds                 = describe("longest_jam_seconds", "How long the longest of those jams has lasted; 0 if there is none.")
 	waitSeconds                       = describe("wait_seconds", "How long calls waited, of those that had to and no longer do.")
 	preparedTransactions              = describe("prepared_transactions", "Prepared transactions that have a branch at this node.")

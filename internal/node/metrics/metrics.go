@@ -177,6 +177,8 @@ func (out sink) state(s server.Stats) {
 	out.gauge(waitingCalls, float64(s.Waiters))
 	out.gauge(awaitingAdmissionCalls, float64(s.Outside))
 	out.gauge(clients, float64(s.Clients))
+	out.counter(clientRefusalsTotal, s.ClientOverload.Refusals)
+	out.add(prometheus.CounterValue, clientBehindSecondsTotal, s.ClientOverload.Behind.Seconds())
 	for _, shard := range s.Shards {
 		label := strconv.Itoa(shard.Shard)
 		out.add(prometheus.CounterValue, shardCallsTotal, float64(shard.Calls), label)

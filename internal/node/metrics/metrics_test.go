@@ -101,17 +101,7 @@ func TestAConvoyAYieldAndAJam(t *testing.T) {
 	cluster := localtest.Start(t, local.Config{Shards: 2})
 	client := must(rowlock.Dial(ctx, cluster.Seeds(), rowlock.WithLease(time.Minute)))
 	defer client.Close()
-	await := func(pattern string) (page string) {
-		t.Helper()
-		for start := time.Now(); !regexp.MustCompile(`\nrowlock_` + pattern + `\n`).MatchString(page); {
-			time.Sleep(10 * time.Millisecond)
-			if time.Since(start) > 30*time.Second {
-				t.Fatalf("no %q in:\n%s", pattern, page)
-			}
-			page = get(t, "http://"+cluster.Nodes()[0].HTTP+"/metrics")
-		}
-		return page
-	}
+	await := func(pattern string) string { return awaitMetric(t, cluster, pattern) }
 	settlement, middle := client.Begin(rowlock.WithLabel("secret")), client.Begin()
 	must(settlement.Lock(ctx, 0, rowlock.Exclusive, rowlock.Int(1)))
 	must(middle.Lock(ctx, 1, rowlock.Exclusive, rowlock.Int(1)))
@@ -139,6 +129,37 @@ func TestAConvoyAYieldAndAJam(t *testing.T) {
 	await(`awaiting_admission_calls [1-9]\d*`)
 	stop()
 	await("longest_jam_seconds 0")
+}
+
+func awaitMetric(t *testing.T, cluster *local.Cluster, pattern string) (page string) {
+	t.Helper()
+	for start := time.Now(); !regexp.MustCompile(`\nrowlock_` + pattern + `\n`).MatchString(page); {
+		time.Sleep(10 * time.Millisecond)
+		if time.Since(start) > 30*time.Second {
+			t.Fatalf("no %q in:\n%s", pattern, page)
+		}
+		page = get(t, "http://"+cluster.Nodes()[0].HTTP+"/metrics")
+	}
+	return page
+}
+
+func TestAClientsRefusalsAreShown(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{Shards: 2})
+	client := must(rowlock.Dial(t.Context(), cluster.Seeds(), rowlock.WithMaxOpen(1), rowlock.WithLease(time.Minute)))
+	defer client.Close()
+	must(client.Begin().Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(1)))
+	refuse := func() {
+		if _, err := client.Begin().Lock(t.Context(), 0, rowlock.Exclusive, rowlock.Int(2)); err == nil {
+			t.Fatal("a second transaction was admitted")
+		}
+	}
+	refuse()
+	refuse()
+	awaitMetric(t, cluster, "client_refusals_total 2")
+	localtest.Eventually(t, "the node's stats say that clients refuse", func() bool {
+		refuse()
+		return strings.Contains(get(t, "http://"+cluster.Nodes()[0].HTTP+"/v1/stats"), `"clients_refusing":true`)
+	})
 }
 
 func TestAlertsFireWhenTheyShould(t *testing.T) {

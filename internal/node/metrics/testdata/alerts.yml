@@ -72,6 +72,21 @@ tests:
         exp_samples: [{labels: 'ALERTS{alertname="RowlockTableJammed",alertstate="firing",severity="page"}', value: 1}]
       - {expr: ALERTS, eval_time: 6m, exp_samples: []}
 
+  - name: the refusals after one stall are normal, and refusals or a pile that last are not
+    interval: 1m
+    input_series:
+      - {series: 'rowlock_client_refusals_total{instance="a"}', values: 0 0 30000x6 30000+6000x5 60000x15}
+      - {series: 'rowlock_client_behind_seconds_total{instance="a"}', values: 0 0 1x17 1+60x9}
+    promql_expr_test:
+      - {expr: 'max_over_time(ALERTS{alertstate="firing"}[8m])', eval_time: 8m, exp_samples: []}
+      - expr: ALERTS
+        eval_time: 14m
+        exp_samples: [{labels: 'ALERTS{alertname="RowlockClientsOverloaded",alertstate="firing",severity="page"}', value: 1}]
+      - {expr: ALERTS, eval_time: 19m, exp_samples: []}
+      - expr: ALERTS
+        eval_time: 27m
+        exp_samples: [{labels: 'ALERTS{alertname="RowlockClientsOverloaded",alertstate="firing",severity="page"}', value: 1}]
+
   - name: the reports of an unreachable owner in a failover are normal, and those that go on are not
     interval: 1m
     input_series:
