@@ -35,3 +35,4 @@ So no measurement of the present slew is safe, and both times are shortened by a
 ## What was not tested
 
 No real clock was slewed, since that would disturb the whole machine. The tests use a model of the kernel's clocks.
+Timers still run on Go's clock, and so fire early or late under a slew. To see that nothing depends on them, the steady clock was scaled by 12/13 and by 12/11 in two trial builds. The short tests of `clustertest`, the gateway and the driver passed in both.
