@@ -220,8 +220,8 @@ func TestARecountWaitsForKeysThatAreBeingWithdrawn(t *testing.T) {
 	r.answer(sent("wait"), &wire.Reply{Status: wire.Status_OVER_LIMIT, Entries: 1})
 	tooEarly := sent("peek")
 	r.confirm(undo)
-	r.answer(tooEarly, &wire.Reply{Entries: 1})
-	r.answer(sent("peek"), &wire.Reply{Entries: 1})
+	r.answer(tooEarly, &wire.Reply{Entries: 1, ExactLimit: 1})
+	r.answer(sent("peek"), &wire.Reply{Entries: 1, ExactLimit: 1})
 	r.grant(sent("wait"))
 	r.wantOutcome(second, nil)
 }

@@ -18,7 +18,7 @@ type tally struct {
 	reserved    int // the keys of parts that may yet be granted
 	withdrawing int // and of those that may be before their UNDO arrives
 	locks       []tableLock
-	limit       int // as the latest refusal gave it
+	limit       int // as the latest refusal or count gave it
 }
 
 // A tableLock is a LockTable that is open or has succeeded.

@@ -222,3 +222,24 @@ func TestARisingLimitAdmitsNoMoreThanItself(t *testing.T) {
 		t.Errorf("%d keys are held; the call for four: %v; the call for one: %v", entries, *ofFour, *ofOne)
 	}
 }
+
+// Rule 9.4. The first call's count waits for a paused owner. The limit rises meanwhile, and the second call begins after that.
+func TestACountGoesByThePresentLimit(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	d.slowFailovers()
+	shards := d.apart(3)
+	d.setLimits(held.Limits{Budget: 1})
+	x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	d.do(inWay, lockAllOf(exclusively(spread, []keyspace.Key{keyIn(shards[2], 0)})))
+	d.Pause(&d.etcd.shards[shards[1]].owner.node.Process, 200*time.Millisecond)
+	x.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0)})))
+	d.run(50 * time.Millisecond)
+	d.setLimits(held.Limits{Budget: 10})
+	_, outcome := x.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(shards[0], 1000), keyIn(shards[2], 0)})))
+	d.run(500 * time.Millisecond)
+	inWay.release()
+	if d.run(time.Second); *outcome != nil {
+		t.Errorf("four keys under a limit of ten: %v", *outcome)
+	}
+}
