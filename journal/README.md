@@ -113,6 +113,7 @@ These entries were written for the present core.
 | [mirroring](mirroring.md) | only long transactions are mirrored, their answers wait for the standby, and the core makes every decision about it |
 | [placing-standbys](placing-standbys.md) | the controller nominates a standby in another zone, the owner names it; the loss of an owner or a zone, measured |
 | [states-of-a-prepared-transaction](states-of-a-prepared-transaction.md) | the name's home decides every race, and owners enforce who may attach and when locks may go |
+| [closing-the-cluster](closing-the-cluster.md) | after a loss of prepared locks every shard closes, and a name reopens it; why two recoveries at once did not end |
 | [attaching-by-revision](attaching-by-revision.md) | an `Attach` reads first and takes conditionally, so one that is late takes nothing from its repeat |
 | [prepared-transactions](prepared-transactions.md) | a name has a home shard, each branch lists the others, and nodes clear what can no longer be attached |
 | **Speed** | |

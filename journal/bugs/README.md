@@ -96,6 +96,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Attaches that were repeated overtook one another for ever](attaches-overtook-one-another-for-ever.md) |
 |  | [Prepared locks went to rivals after a brief outage of two nodes](prepared-locks-went-to-rivals.md) |
 |  | [A frozen shard named a standby that had dropped its copy](a-frozen-shard-named-a-standby-without-a-copy.md) |
 |  | [A row of pgfence could not change its lock table, and the recipe for that did not wait](a-row-could-not-change-its-lock-table.md) |

@@ -40,6 +40,11 @@ var (
 	_ func(*r.Txn, ctx) error                                                     = (*r.Txn).Validate
 	_ func(*r.Txn, ctx) error                                                     = (*r.Txn).Release
 
+	_ func(*r.Client, ctx) (string, error)        = (*r.Client).CloseCluster
+	_ func(*r.Client, ctx, string) error          = (*r.Client).ReopenCluster
+	_ func(*r.Client, ctx, func(ctx) error) error = (*r.Client).Recover
+	_ func() r.TxnOption                          = r.WithRecovery
+
 	_ func(bool) r.TxnOption   = r.WithYield
 	_ func(*r.Txn) r.TxnOption = r.WithRetryOf
 
