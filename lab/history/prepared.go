@@ -19,7 +19,7 @@ const (
 	Prepared  Phase = "prepared"  // it has returned nil
 	Attached  Phase = "attached"  // Attach has returned. ErrNotFound counts as ErrAborted
 	Displaced Phase = "displaced" // what the earlier client's Err, or else its Release, returned after that
-	Decided   Phase = "decided"   // it is about to leave the database's log, so no recovery will lock its rows again
+	Decided   Phase = "decided"   // it may leave the database's log from now on, so that no recovery locks its rows again
 )
 
 // A database's recovery notes these, from its own source, for each transaction that is undecided while the cluster is closed.

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -62,8 +63,10 @@ func (w preparer) play(ctx context.Context, heir *history.Recorder, r *rand.Rand
 	keys.ask(ctx, txn, later)
 	try(ctx, heir, keys.calls...)
 	_ = txn.Validate(ctx)
-	txn.NoteDecided()
-	must(w.log.decide(u))
+	// One that has been aborted stays in the log, so that the history shows whether a recovery was the cause, or has followed.
+	if txn.NoteDecided(); !errors.Is(txn.Err(), rowlock.ErrAborted) {
+		must(w.log.decide(u))
+	}
 	if txn.Release(ctx) == nil {
 		try(ctx, heir, keys.calls...)
 	}
