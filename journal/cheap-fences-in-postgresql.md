@@ -96,3 +96,20 @@ A trigger that names such a partition directly, with both of its guards off, now
 
 `rowlock_stamp` takes the operation by name, and holds every rule. The shortcut for one row acts only where there is no stamp, or just the writer's own, and leaves the rest to it.
 An increment would be another operation there, with its highest fence as a column of `rowlock_stamps`, which the shortcut's `DELETE` must then test too. Changed definitions are installed by their checksum.
+
+## What the mark and the check of rewrites cost
+
+Each write now checks [the column's mark](bugs/pgfence-took-a-column-by-its-name.md) and [the table's file](bugs/a-write-undid-an-alter-table.md). The aim was to cost nothing, and it was missed by 3 to 4%.
+These are multiples of a plain `UPDATE`, as medians of four alternating runs on a quiet machine, with their range:
+
+| rows, partitions, `fsync` | b8a2a260 | 7f485ebb |
+| --- | --- | --- |
+| 1, none, on | 2.73 (2.72 to 2.76) | 2.82 (2.81 to 2.86) |
+| 1, none, off | 3.55 (3.48 to 3.56) | 3.68 (3.64 to 3.76) |
+| 1, 32, off | 3.41 (3.35 to 3.41) | 3.55 (3.53 to 3.55) |
+| 30, none, off | 6.95 (6.87 to 7.29) | 7.19 (7.14 to 7.28) |
+| 5,000, none, off | 7.88 (7.57 to 8.01) | 7.83 (7.59 to 8.29) |
+
+The first version was 16% slower for one row, on a busy machine. It checked the mark in reads too, by a join and `pg_get_expr`, and passed the files as text through two functions.
+To check only in writes left about 13%. One scan of `pg_attrdef`, and plain numbers for one row's file, left 5 to 9%. Without the mark's check it was about 3% quicker, which is near that machine's noise.
+The time goes into starting the executor for each node and function, and not into the lookups. A table with a guard of its own could skip the check, but a column that the user has swapped in would then be overwritten.
