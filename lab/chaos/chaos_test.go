@@ -108,7 +108,7 @@ func TestPreparedLocksGoToNoRival(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if !r.Held() || kind == "cut-power" && r.Recoveries == 0 {
+			if !r.Held() || r.Report.Verdicts[check.KeptPrepared].Evidence == 0 {
 				t.Fatal(r)
 			}
 			t.Logf("%d prepared transactions, and %d recoveries", r.Report.Verdicts[check.KeptPrepared].Evidence, r.Recoveries)

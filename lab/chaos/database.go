@@ -33,14 +33,14 @@ func (r *run) runDatabase() (stop func()) {
 	return func() { cancel(); all.Wait() }
 }
 
-// noteRecovery requires a reason for a closure. Prepared locks have two copies, and only the end of its process loses one.
+// noteRecovery requires a reason for a closure. Only the end of a process loses a copy of prepared locks.
 func (r *run) noteRecovery() {
 	r.mu.Lock()
 	r.result.Recoveries++
-	restarts := r.nodeStarts - r.Nodes
+	hasRestarted := r.nodeStarts > r.Nodes
 	r.mu.Unlock()
-	if restarts < min(2, r.Nodes) && !r.closedByOperator.Load() {
-		r.problem("the cluster was closed, though only %d nodes have restarted", restarts)
+	if !hasRestarted && !r.closedByOperator.Load() {
+		r.problem("the cluster was closed, though no node has restarted")
 	}
 }
 

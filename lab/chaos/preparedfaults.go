@@ -15,6 +15,19 @@ import (
 
 // These faults take away what prepared locks rest on: both copies of a shard, the raft group, or every process.
 
+// awaitPrepared gives the clients a few seconds to have a prepared transaction, whose Prepare has most likely returned.
+func (r *run) awaitPrepared(s step) {
+	ctx, cancel := context.WithTimeout(r.ctx, 5*time.Second)
+	defer cancel()
+	for ctx.Err() == nil {
+		found, _ := r.admin.Prepared(ctx, r.cluster.Nodes()[s.node].Listen.Addr, api.Query{Limit: 1})
+		if len(found.Txns) > 0 && found.Txns[0].AgeMs > 200 {
+			return
+		}
+		workload.Sleep(ctx, 100*ms)
+	}
+}
+
 // holders returns the owner and the standby of one of the shards of s's node, or that node alone if it cannot tell.
 func (r *run) holders(s step) []int {
 	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
@@ -65,6 +78,7 @@ func (r *run) stopCluster(s step) error { return r.restartTogether(s, r.everyNod
 // restartTogether sends the nodes a signal at once, and starts them again after all have ended.
 // It waits for a node that has lost its disk to have caught up, since a full start needs the folders.
 func (r *run) restartTogether(s step, nodes []int, signal os.Signal) (err error) {
+	r.awaitPrepared(s)
 	defer r.own("disks")()
 	slices.Sort(nodes)
 	for _, i := range nodes {
