@@ -50,12 +50,14 @@ bbolt would do. It commits 200 entries in 1.0 ms and one in 0.43 ms. etcd's `wal
 
 ## What the product changed in the design
 
-The simulator has all that the model left out. It found the first three.
+The simulator has all that the model left out. It found the first two, and the fourth.
 
 - **An owner without a standby becomes the only holder after 5 s.** By the design it waited for ever. In seed 3000001231 two nodes were full of prepared locks, so neither could copy the other's shard, so nothing could be attached, released or killed to make room.
   A mark that names one holder is as safe as any. It only gives up the former holder's copy.
 - **An owner that seals ends a branch whose `Prepare` had no answer, and keeps its keys.** My guess was that an unanswered change may harmlessly come and go. In 4 of 14,000 seeds one holder opened the shard without such a branch, and failed.
   The other then claimed with it, and `Attach` returned nil for keys that had been free. Merely ending the branch was not enough either: a client that had missed the first holder's epoch went on trusting it. So it gets a verdict, and `RESUME` reports it lost.
+- **A copy of a later stream does not cover an earlier mark.** The design took any whole copy that was no older. But after a move whose mark is never saved, the former owner copies such a `Prepare` from the next, and cannot tell that it had no answer.
+  That was found by reasoning, and `TestAPrepareThatOneHolderHasMissedStaysLost` shows it. The price is an operator if a new raft group goes back to that earlier mark, and its other holder is gone too.
 - **Refusals and notices wait for no mark.** With every reply waiting, a prepared transaction's call could wait unseen by the search for cycles, in 2 of 18,000 ordinary seeds. For the same reason a new branch is told after 0.1 s that it is bare.
   Telling it so at once left an unlisted branch behind whenever its call was given up.
 - **The controller takes the owner out of a lost shard's record.** Only coordinators know who has ended. The trial's holders tried a write five times a second. Now the map shows the state, to holders, `status`, the metric and `rowlock close` alike.

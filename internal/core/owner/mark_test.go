@@ -294,3 +294,32 @@ func TestARefusalWaitsForNoMark(t *testing.T) {
 	s.settle()
 	p.wantAnswered(id, false)
 }
+
+// The standby claims first, and serves without the branch. It is lost too, and the client has not heard of it.
+func TestAPrepareThatOneHolderHasMissedStaysLost(t *testing.T) {
+	for name, moves := range map[string]bool{"the owner has it": false, "it is copied back after a move whose mark is not saved": true} {
+		t.Run(name, func(t *testing.T) {
+			s, a, b := newPairOfMany(t)
+			p, _ := s.prepare(a)
+			s.ok(p, p.releaseOfPrepared(1))
+			p.Disconnect(p.session)
+			saved, holders, owner := s.record.Mark, s.holders, a
+			if s.noKeepers, b.deaf = true, true; moves {
+				owner = s.nodes[2]
+				s.move(owner)
+			}
+			p, _ = s.prepare(owner)
+			p.Disconnect(p.session)
+
+			a.stopped, s.record.Mark, s.holders = true, saved, holders
+			s.endIncarnations(s.nodes...)
+			b.wantKeyHeld(false)
+			a.stopped, b.stopped = false, true
+			if s.endIncarnations(b); !moves {
+				a.wantLost(1, []uint64{1}, 1)
+			} else if s.record.Owner != "" {
+				t.Fatalf("the record is %+v", s.record)
+			}
+		})
+	}
+}

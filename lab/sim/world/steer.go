@@ -48,6 +48,11 @@ func (n *Node) steer(shard int) {
 func (n *Node) obey(shard int, order owner.Order) {
 	h, e := &n.shards[shard], &n.world.etcd
 	s := h.steered
+	if s.Standby == n.incarnation.id { // if it has handed the shard over, no batch need have come yet
+		n.latestStream[shard] = max(n.latestStream[shard], s.Stream)
+	} else if s.owner == n.incarnation {
+		n.latestStream[shard] = max(n.latestStream[shard], s.From)
+	}
 	switch h.claim = order.Lease; order.Lease {
 	case owner.NoLease:
 		if n.grantee.Forget(shard); s.owner != n.incarnation {
