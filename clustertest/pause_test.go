@@ -13,7 +13,7 @@ import (
 	"rowlock/lab/local/localtest"
 )
 
-// 6,000 callers give up together, which uses up their shard's room for retries for the next 2.5 s.
+// 6,000 callers give up together, which uses up their node's room for retries for the next 2.5 s.
 func TestACrowdThatGivesUpHearsOfItLate(t *testing.T) {
 	t.Parallel()
 	type work = func(context.Context, *rowlock.Txn) error

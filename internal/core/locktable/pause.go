@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -14,8 +15,9 @@ import (
 // So a caller that gives up is told how long to pause before it tries again. It holds nothing meanwhile, and so hides no deadlock.
 // The pause is the shorter of two:
 //
-//   - Until the shard has room for the attempt. It has room for a steady trickle, and for a burst, so most callers never pause.
+//   - Until the node has room for the attempt. It has room for a steady trickle, and for a burst, so most callers never pause.
 //   - Until its key has served those who gave up before it. So the key does not stand idle, and a caller at a quiet key does not pause.
+//     The calls that stand in no key's queue, as behind a range, share a trickle for their shard instead.
 //
 // journal/flash-sales.md has the figures.
 const (
@@ -24,14 +26,27 @@ const (
 	retryBurst = 1000
 )
 
+// A Trickle spaces out retries. It is safe for concurrent use.
+type Trickle struct{ next atomic.Int64 }
+
+// take returns how long it is until there is room for one more.
+func (t *Trickle) take(now clock.Time) time.Duration {
+	for {
+		was := t.next.Load()
+		next := min(max(clock.Time(was), now.Add(-retryBurst*retryEvery)).Add(retryEvery), now.Add(wire.LongestPause))
+		if t.next.CompareAndSwap(was, int64(next)) {
+			return max(next.Sub(now), 0)
+		}
+	}
+}
+
 // GiveUp notes that the caller of w, which still stands, is tired of waiting. It returns how long that caller should pause.
-func (s *Shard) GiveUp(w *Wait) time.Duration {
-	s.retryAt = min(max(s.retryAt, s.now.Add(-retryBurst*retryEvery)).Add(retryEvery), s.now.Add(wire.LongestPause))
-	pause := max(s.retryAt.Sub(s.now), 0)
+func (s *Shard) GiveUp(w *Wait, node *Trickle) time.Duration {
+	pause := node.take(s.now)
 	if q := w.cameThrough(); q != nil {
 		return q.pauses.shorten(pause, s.now)
 	}
-	return pause
+	return min(pause, s.retries.take(s.now))
 }
 
 // pauses is what a queue knows of the callers that have given up there.

@@ -83,7 +83,7 @@ func (patienceEcho) Stream(_ context.Context, rpc *connect.BidiStream[pb.Command
 	}
 }
 
-// 6,000 calls are cancelled together, which uses up their shard's room for retries for the next 2.5 s.
+// 6,000 calls are cancelled together, which uses up their node's room for retries for the next 2.5 s.
 func TestAStreamedCrowdThatGivesUpIsAnsweredLate(t *testing.T) {
 	t.Parallel()
 	const crowd, batch = 6000, 500

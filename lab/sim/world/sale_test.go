@@ -31,6 +31,8 @@ type saleShape struct {
 	patience   time.Duration
 	byDeadline bool
 	byBegin    bool
+	sharded    bool  // the stock is in a sharded table
+	merchants  int64 // if not zero, the other row of an order or a buyer is one of so many
 	buyer      func(shop, rows, item holder.Request) steps
 }
 
@@ -44,15 +46,29 @@ func (s *sale) shop(n int64) holder.Request {
 	return holder.Request{Table: shopTable, Mode: keyspace.Shared, Keys: []keyspace.Key{keyspace.Int(n)}}
 }
 
-func (s *sale) order() steps { return steps{{s.shop(s.Rand.Int64N(100))}, {s.ownRows()}} }
+func (s *sale) stock(n int, key func() int64) holder.Request {
+	if s.sharded {
+		return writes(keyspace.Sharded(stockTable), n, key)
+	}
+	return writes(stockTable, n, key)
+}
+
+func (s *sale) rows(most int) holder.Request {
+	if s.merchants > 0 {
+		return s.stock(1, func() int64 { return s.Rand.Int64N(s.merchants) })
+	}
+	return s.stock(1+s.Rand.IntN(most), s.Rand.Int64)
+}
+
+func (s *sale) order() steps { return steps{{s.shop(s.Rand.Int64N(100))}, {s.rows(29)}} }
 
 func (s *sale) buy() {
 	n := s.Rand.IntN(s.items)
 	if s.skewed {
 		n = s.Rand.IntN(1 + n)
 	}
-	item := writes(stockTable, 1, func() int64 { return int64(-1 - n) })
-	s.attempt(s.anyClient(), s.buyer(s.shop(0), writes(stockTable, 1, s.Rand.Int64), item), item.Keys[0], nil)
+	item := s.stock(1, func() int64 { return int64(-1 - n) })
+	s.attempt(s.anyClient(), s.buyer(s.shop(0), s.rows(1), item), item.Keys[0], nil)
 }
 
 func (s *sale) attempt(client *Client, all steps, item keyspace.Key, earlier *txn) {
@@ -114,7 +130,9 @@ func inOneCall(shop, rows, item holder.Request) steps { return steps{{shop, rows
 func runSale(shape saleShape) (s *sale, orders *runner, calm time.Duration) {
 	s = &sale{bed: newFeeBed(), saleShape: shape, lastSale: map[keyspace.Key]time.Duration{}, sold: map[keyspace.Key]int{}}
 	for _, n := range s.Nodes {
-		n.Cost = 6 * time.Microsecond
+		if n.Cost = 6 * time.Microsecond; shape.merchants > 0 {
+			n.Cost /= 2 // buyers then yield, which doubles the messages of even a patient one
+		}
 	}
 	orders = &runner{bed: s.bed, draw: s.order}
 	orders.arrive(1000)
@@ -147,16 +165,19 @@ func TestAFlashSaleSparesOtherOrders(t *testing.T) {
 	t.Parallel()
 	const usual = 200 * time.Millisecond
 	for name, shape := range map[string]saleShape{
-		"item last":       {items: 6, patience: usual, buyer: itemLast},
-		"item first":      {items: 6, patience: usual / 2, buyer: itemFirst},
-		"item alone":      {items: 6, patience: usual / 4, buyer: itemAlone},
-		"no shared row":   {items: 6, patience: usual, buyer: withoutShop},
-		"one call":        {items: 6, patience: usual, buyer: inOneCall},
-		"one item":        {items: 1, patience: usual / 10, buyer: itemLast},
-		"skewed items":    {items: 6, patience: usual, buyer: itemLast, skewed: true},
-		"a short timeout": {items: 6, patience: usual / 5, buyer: itemLast},
-		"by Begin":        {items: 6, patience: usual, buyer: itemLast, byBegin: true},
-		"deadlines":       {items: 6, patience: usual, buyer: itemLast, byDeadline: true},
+		"item last":           {items: 6, patience: usual, buyer: itemLast},
+		"item first":          {items: 6, patience: usual / 2, buyer: itemFirst},
+		"item alone":          {items: 6, patience: usual / 4, buyer: itemAlone},
+		"no shared row":       {items: 6, patience: usual, buyer: withoutShop},
+		"one call":            {items: 6, patience: usual, buyer: inOneCall},
+		"one item":            {items: 1, patience: usual / 10, buyer: itemLast},
+		"skewed items":        {items: 6, patience: usual, buyer: itemLast, skewed: true},
+		"a short timeout":     {items: 6, patience: usual / 5, buyer: itemLast},
+		"merchants":           {items: 6, patience: usual, buyer: itemLast, merchants: 5000},
+		"merchants, one call": {items: 6, patience: usual, buyer: inOneCall, merchants: 5000},
+		"sharded":             {items: 6, patience: usual, buyer: itemLast, sharded: true},
+		"by Begin":            {items: 6, patience: usual, buyer: itemLast, byBegin: true},
+		"deadlines":           {items: 6, patience: usual, buyer: itemLast, byDeadline: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if name != "item last" {
@@ -178,6 +199,15 @@ func TestAFlashSaleSparesOtherOrders(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAFlashSaleUnderShortDeadlinesSparesOtherOrders(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	_, orders, calm := runSale(saleShape{items: 6, patience: 30 * time.Millisecond, buyer: itemLast, byDeadline: true})
+	if p99 := orders.quantile(0.99); p99 > 3*calm {
+		t.Errorf("the orders' p99 was %v, and is %v", calm, p99)
 	}
 }
 
