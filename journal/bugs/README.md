@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Retries under deadlines are hardly slowed](retries-under-deadlines-are-hardly-slowed.md) |
 |  | [Many silent cuts in a row outlast a lease in the libraries](many-silent-cuts-in-a-row-outlast-a-lease.md) |
 |  | [The ledger starves PgBouncer in the simple protocol](the-ledger-starves-pgbouncer-in-the-simple-protocol.md) |
 |  | [The libraries stay at a cut-off node after a rollback](the-libraries-stay-at-a-cut-off-node-after-a-rollback.md) |
@@ -96,6 +97,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A flash sale stopped the whole ledger](a-flash-sale-stopped-everyone.md) |
 |  | [Attaches that were repeated overtook one another for ever](attaches-overtook-one-another-for-ever.md) |
 |  | [Prepared locks went to rivals after a brief outage of two nodes](prepared-locks-went-to-rivals.md) |
 |  | [A frozen shard named a standby that had dropped its copy](a-frozen-shard-named-a-standby-without-a-copy.md) |

@@ -1,0 +1,12 @@
+# Retries under deadlines are hardly slowed
+
+Ids: none (found later). State: open.
+
+**Found by** a model-run test of [the fix for flash sales](../flash-sales.md).
+
+**How it shows.** 15,000 buyers give each attempt a deadline of 300 ms, and retry at once. Others' p99 was 13 to 197 ms, against 1.4 when calm. In the simulated world, deadlines of 30 ms take it from 3.1 to 27 ms.
+
+**Cause.** Retries are slowed by a late return from the release. `Run` may take only 0.25 s beyond its deadline, and the TypeScript and Java libraries wait only that long for any release after a failure.
+`Release` returns at once if its context has ended, and a transaction that repeats its call does not release at all. To hold that call back in the client would hide its edges.
+
+**Test.** `TestAFlashSaleUnderShortDeadlinesSparesOtherOrders` in `lab/sim/world/sale_test.go`.
