@@ -3,7 +3,7 @@
 - **Problem.** 15,000 buyers reached 12 items within 1.2 s, with a lock timeout of 300 ms and immediate retries. Orders that shared no row with them had a p99 of 0.8 to 2.6 s, against 1.2 ms before, and the jam outlasted the sale.
 - **Options.** Make a doomed wait cheap at its owner; let it wait in its client; or slow the retries, by a backoff or by what the owner measures.
 - **Choice.** The first and the last. Neither is enough alone.
-- **Deciding number.** On a machine to itself the orders' p99 is BOXP99, against 3.2 to 3.5 ms if the buyers have no timeout at all.
+- **Deciding number.** On a machine to itself the orders' p99 is 4.1 to 5.4 ms, against 3.2 to 3.5 ms if the buyers have no timeout at all.
 - **Status.** It stands. The goal was three times the calm p99, and is [narrowly missed](#what-is-left).
 
 *The code.* 581543c7 has the first pause, which lost to that of 366d985a. The variants without one part are a changed line each. All measurements and checks here were model-run.
@@ -64,7 +64,7 @@ In the simulated world, six items get 7,200 buyers, and a message costs an owner
 
 ## Other shapes and workloads
 
-`rowlock bench sale` has 10,000 bystanders a second, whose calm p99 is 1.2 to 1.7 ms. Nobody failed in any run. These ran two at a time too, except the first and the last.
+`rowlock bench sale` has 10,000 bystanders a second, whose calm p99 is 1.2 to 1.7 ms. Nobody failed in any run. These ran two at a time too, except the second and the last.
 
 | `rowlock bench sale --duration 4s` | the bystanders' p99, ms | items sold in a second |
 | --- | --- | --- |
