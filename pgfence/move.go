@@ -21,7 +21,8 @@ var ErrMoved = errors.New("pgfence: the row has moved to another lock table")
 // It changes no row, and it holds for all guarded tables that share t's schema of functions. Calling it again is harmless.
 //
 // It waits for all who hold those keys, in either table. It then waits for the open SQL transactions that have used pgfence, and holds up new ones.
-// If those take over a second, it fails with the SQLSTATE 55P03. db is a pool or a connection of the role that first called Install.
+// If those take over a second, it fails with the SQLSTATE 55P03. If it is itself held up for 5 s meanwhile, PostgreSQL closes its
+// connection, and nothing has moved. db is a pool or a connection of the role that first called Install.
 func (t Table[ID]) Move(ctx context.Context, db Beginner, client *rowlock.Client, from, to rowlock.Table, keys rowlock.Range) error {
 	if from == to {
 		return fmt.Errorf("%w: the rows cannot move from table %v to itself", rowlock.ErrInvalid, from)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rowlock"
+	"rowlock/lab/suite"
 	"rowlock/pgfence"
 )
 
@@ -125,6 +126,59 @@ func TestRowsMoveBetweenLockTables(t *testing.T) {
 		}
 	}
 	play(t, scenes)
+}
+
+// Clients that are still at step 1 of the recipe need ErrMoved to stay off the old table, whose fences would refuse the others'.
+func TestAMoveOutlivesANewPin(t *testing.T) {
+	play(t, map[string]func(bank){"but its offset does not": func(b bank) {
+		b.runAhead()
+		b.must(b.move(1, 2, 1, 10))
+		b.read(15)
+		b.exec("delete from rowlock_stamps") // or the new cluster's fences would have to be raised
+		second := b.atAnotherCluster()
+		b.must(second.pin())
+
+		b.wantMoved(b.readAt(pgx.ReadCommitted, second.grant(1), 1))
+		grant := second.in(2).grant(1)
+		b.must(b.write(7, b.readUnder(grant, 1)))
+		if fence := b.number("select fence from accounts where id = 1"); fence != grant.Fence {
+			b.Errorf("the row has the fence %d, and its grant %d", fence, grant.Fence)
+		}
+	}})
+}
+
+// A pausing connection stops before each commit, until pause returns.
+type pausing struct {
+	pgx.Tx
+	db    pgfence.Beginner
+	pause func()
+}
+
+func (p pausing) BeginTx(ctx context.Context, options pgx.TxOptions) (_ pgx.Tx, err error) {
+	p.Tx, err = p.db.BeginTx(ctx, options)
+	return p, err
+}
+
+func (p pausing) Commit(ctx context.Context) error {
+	p.pause()
+	return p.Tx.Commit(ctx)
+}
+
+func TestAPausedMoveHoldsUpOthersOnlyBriefly(t *testing.T) {
+	suite.Long(t)
+	play(t, map[string]func(bank){"before its commit": func(b bank) {
+		readAnotherRow := func() {
+			ctx, cancel := context.WithTimeout(b.Context(), 30*time.Second)
+			defer cancel()
+			_, _, err := pgfence.Read(ctx, b.db, accounts, b.grant(15), []int64{15}, "balance", pgx.RowTo[int64])
+			b.must(err)
+		}
+		keys := rowlock.Range{Lo: rowlock.Int(1), Hi: rowlock.Int(10)}
+		if accounts.Move(b.Context(), pausing{db: b.db, pause: readAnotherRow}, b.locks, 1, 2, keys) == nil {
+			b.Error("it has committed, though a row was stamped after its grant")
+		}
+		b.must(errors.Join(b.update("balance = 7", 1), b.move(1, 2, 1, 10), b.in(2).update("balance = 8", 1)))
+	}})
 }
 
 // A partitioner is a client that follows the recipe in docs/scale.md, by which accounts 1 to 3 move from table 1 to table 2.

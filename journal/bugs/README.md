@@ -352,6 +352,8 @@ These are fixed.
 | --- | --- |
 |  | [A transaction passed a sharded table's limit while that was rising](a-rising-limit-was-passed.md) |
 |  | [A LockAvailable that a limit had cut short looked complete](a-truncated-lockavailable-looked-complete.md) |
+|  | [A paused `Move` held up all of pgfence](a-paused-move-held-up-all-of-pgfence.md) |
+|  | [A new pin forgot which rows had moved](a-new-pin-forgot-the-moves.md) |
 |  | [A stock gRPC client misread two answers](a-stock-grpc-client-misread-two-answers.md) |
 |  | [A shadow that a move had carried needed nothing, and so hid a cycle](a-carried-shadow-needed-nothing.md) |
 |  | [Thousands of grants of one key took quadratic time](thousands-of-grants-of-one-key-took-quadratic-time.md) |

@@ -44,8 +44,10 @@ $$;
 
 -- rowlock_hold_moves waits for all transactions that have passed the check of the pin, and keeps later ones out until the commit.
 -- One of them may be waiting in rowlock for the caller, which neither side could see. So it gives up, before the others have waited for long.
+-- The caller may be paused before its commit, so PostgreSQL is told to end its session then.
 create or replace function rowlock_hold_moves(mine text) returns jsonb language plpgsql set lock_timeout = '1s' as $$
 begin
+    perform set_config('idle_in_transaction_session_timeout', '5s', true);
     lock table @home@.rowlock_pin;
     perform @home@.rowlock_need_pin(mine);
     return (select moves from @home@.rowlock_pin);
@@ -76,22 +78,26 @@ create or replace function rowlock_move_pin(new_cluster text, lowest_fence bigin
 declare
     pinned text := (select cluster from @home@.rowlock_pin);
     largest bigint;
+    kept_moves jsonb;
 begin
     if pinned = new_cluster then
         return format('already pinned to %s', pinned);
     end if;
-    -- This waits for all transactions that have passed the check. Unlike an UPDATE, it leaves no old pin for an old snapshot to see.
-    truncate @home@.rowlock_pin;
+    lock table @home@.rowlock_pin; -- which waits for all transactions that have passed the check
+    -- The new fences are above every stamp, so a move needs no offset any more. It must still keep its rows from their former table.
+    select jsonb_agg(move || '{"since": 0, "offset": 0}' order by n) into kept_moves
+    from @home@.rowlock_pin, jsonb_array_elements(moves) with ordinality as listed(move, n);
+    truncate @home@.rowlock_pin; -- unlike an UPDATE, it leaves no old pin for an old snapshot to see
     largest := @home@.rowlock_largest_fence();
     if pinned is not null and largest >= lowest_fence then
         raise object_not_in_prerequisite_state using message = format(
             'fences would fall: this database has %s, and those of the cluster %s start at %s. '
             'Raise them first, by "rowlock recover" or "rowlock restore" with --above-fence %1$s', largest, new_cluster, lowest_fence);
     end if;
-    -- The new fences are above every stamp, so the moves' offsets have gone with the pin.
     -- From now on, the pin refuses all that these would. TRUNCATE would deadlock with an increment that has read them, and waits for the pin.
     delete from @home@.rowlock_recent_removals;
     delete from @home@.rowlock_floors;
     insert into @home@.rowlock_pin (cluster) values (new_cluster);
+    perform @home@.rowlock_set_moves(new_cluster, kept_moves) where kept_moves is not null;
     return format('pinned to %s', new_cluster);
 end $$;
