@@ -79,4 +79,10 @@ The first test of TPC-C without locks waited for new orders, and stalled: a lost
 
 `BenchmarkSettlement` updates an indexed column in 1,048,576 even rows, beside 100 transfers a second between odd ones. All eight processes shared two cores.
 
-The transfers kept their rate. Their median went from 6.4 to 9.1 ms, and their p99 from 12 to 240 ms, which misses the goal of twice the calm one. rowlock had 17% of their time, and 2.7% of the UPDATE's 89 s.
+| two runs | transfers a second | median | p99 | rowlock's share of a transfer | of the UPDATE |
+| --- | --- | --- | --- | --- | --- |
+| calm | 100, 100 | 6.4, 6.9 ms | 12, 15 ms | 18%, 21% | |
+| beside the UPDATE, of 89 and 110 s | 100, 100 | 9.1, 11.8 ms | 240, 193 ms | 17%, 17% | 2.7%, 2.8% |
+
+The rate holds, and the goal of twice the calm p99 is missed. In the second run every transfer of over 200 ms began within the same three seconds, late in the UPDATE's time, probably while its commit was sent to the store in one message.
+rowlock's share did not rise, so we take the cause to be the two cores and the example's store. It has not been run on more cores, nor beside MariaDB.
