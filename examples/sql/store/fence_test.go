@@ -22,7 +22,7 @@ func TestFencesRefuseWhoHasLostItsLock(t *testing.T) {
 		"upgrade rolled back":  "1 share 5, 1 lock 6, 1 read 5",
 		"deleted key":          "2 lock 6, 2 delete 6, 1 lock 5!",
 		"crash after a commit": "1 lock 5, 2 lock 6, 2 write 6, crash, 1 write 5!, 1 lock 5!, 3 lock 7",
-		"crash after a reader": "1 lock 5, 2 share 6, crash, 1 write 5!, 2 read 6",
+		"crash after a reader": "1 lock 5, 1 write 5, 2 share 6, crash, 1 write 5!, 2 read 6",
 		"crash after a writer": "1 share 5, 2 lock 6, crash, 1 read 5, 2 write 6!",
 	} {
 		t.Run(name, func(t *testing.T) {
