@@ -94,7 +94,31 @@ func TestTheAttemptsOfARunKeepOnePlace(t *testing.T) {
 	lock(t, c.Begin(), table, x, 1)
 }
 
-func TestMaxOpenMustBePositive(t *testing.T) {
+// Each caller tries again as soon as it is refused, and they are far more than the room.
+func TestCallersThatRetryAtOnceAllFinish(t *testing.T) {
+	suite.Long(t)
+	c, table := dial(t, localtest.Start(t, local.Config{}), rowlock.WithBurst(10), rowlock.WithLease(time.Minute)), newTable()
+	var callers sync.WaitGroup
+	for key := range int64(5000) {
+		callers.Go(func() {
+			err := rowlock.ErrUnavailable
+			for errors.Is(err, rowlock.ErrUnavailable) {
+				err = c.Run(t.Context(), func(ctx context.Context, txn *rowlock.Txn) error {
+					_, err := txn.Lock(ctx, table, x, rowlock.Int(key))
+					return err
+				})
+			}
+			if _, committed := errors.AsType[*rowlock.ReleaseError](err); err != nil && !committed {
+				t.Error(err)
+			}
+		})
+	}
+	callers.Wait()
+}
+
+func TestMaxOpenAndBurstMustBePositive(t *testing.T) {
+	_, noBurst := rowlock.Dial(soon(t), shared.Seeds(), rowlock.WithBurst(0))
+	wantErr(t, noBurst, rowlock.ErrInvalid)
 	_, err := rowlock.Dial(soon(t), shared.Seeds(), rowlock.WithMaxOpen(0))
 	wantErr(t, err, rowlock.ErrInvalid)
 }

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
 	"runtime"
 	"time"
@@ -49,6 +50,22 @@ func (d *Driver) GiveWay() {
 	if n == 0 {
 		runtime.Gosched() // or one that tries again at once would keep its core from those whom it has woken
 	}
+}
+
+// Sleep waits for so long, or until it is woken, the driver closes or ctx ends, and returns the error of ctx.
+// Very many refused callers may sleep at once, so a caller whose deadline comes first gets no timer.
+func (d *Driver) Sleep(ctx context.Context, pause time.Duration, wake <-chan struct{}) error {
+	var over <-chan time.Time
+	if deadline, has := ctx.Deadline(); !has || time.Until(deadline) > pause {
+		over = time.After(pause)
+	}
+	select {
+	case <-over:
+	case <-wake:
+	case <-ctx.Done():
+	case <-d.ctx.Done():
+	}
+	return ctx.Err()
 }
 
 // joinLobby has a few of a burst's callers read the replies, for the same reason.

@@ -12,8 +12,12 @@ var Unwrap func(txn any) (*Driver, *holder.Txn)
 // Rewrap says that a result of Unwrap is used no more. If none is, and a release has left the state Spent, that serves another transaction.
 var Rewrap func(txn any, spent *holder.Txn)
 
-// Admit is what a *rowlock.Txn does before each call for locks. Unless it fails, Call.Settle must follow.
-var Admit func(txn any, call *Call) error
+// Admit is what a *rowlock.Txn does before each call for locks. Unless it fails, Launch must follow.
+// If the call may wait in a lobby, LeaveLobby must come before each later step of the transaction, which would otherwise pass it.
+var Admit func(txn any, call *Call, mayWait bool) error
+
+// LeaveLobby starts the first call of a *rowlock.Txn, if that is waiting in a lobby.
+var LeaveLobby func(txn any)
 
 // UnwrapClient is Unwrap for a *rowlock.Client.
 var UnwrapClient func(client any) *Pool

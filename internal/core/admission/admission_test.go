@@ -2,6 +2,7 @@ package admission
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"rowlock/internal/clock"
@@ -96,6 +97,12 @@ func TestAFixedNumberOfCallersIsNoSurge(t *testing.T) {
 	}
 }
 
+func TestALargeBurstMayTakeSecondsToBegin(t *testing.T) {
+	if refused := newClient(DefaultMaxOpen, 100_000).run(5*time.Second, 20_000, 0); refused > 0 {
+		t.Errorf("%d were refused", refused)
+	}
+}
+
 func TestABurstIsServedAsSoonAsAnOverloadIsOver(t *testing.T) {
 	for name, overload := range map[string]func(*client){
 		"a surge":        func(c *client) { c.run(3*time.Second, 30_000, 10_000) },
@@ -158,19 +165,44 @@ func TestALoadOverALongWayIsServedInFullAfterASurge(t *testing.T) {
 	}
 }
 
-func TestCallersThatSpinOnRefusalsAreLetInToWait(t *testing.T) {
-	for refusalsEach, areLetIn := range map[int]bool{10: false, 200: true} {
+func TestOnlyCallersThatSpinOnRefusalsMustPause(t *testing.T) {
+	for refusalsEach, mustPause := range map[int]bool{10: false, 200: true} {
 		c := newClient(DefaultMaxOpen, DefaultBurst)
 		c.run(2*time.Second, refusalsEach*1000, 1000)
-		if refused := c.run(time.Second, 2000, 1000); refused == 0 != areLetIn {
-			t.Errorf("after %d refusals for each that ended, %d more were refused", refusalsEach, refused)
+		c.run(time.Second, 2000, 1000) // those that pause are refused no more often than in a plain surge
+		var first, second time.Duration
+		c.SlowRetry(func(pause time.Duration, _ <-chan struct{}) {
+			first = pause
+			c.SlowRetry(func(pause time.Duration, _ <-chan struct{}) { second = pause })
+		})
+		if first > 0 != mustPause || second != 2*first {
+			t.Errorf("after %d refusals for each that ended, two callers pause for %v and %v", refusalsEach, first, second)
 		}
-		c.run(time.Second, 0, DefaultMaxOpen)
-		c.now = c.now.Add(time.Minute)
-		if admitted := len(c.begin(2*DefaultBurst, 1)); admitted != DefaultBurst {
-			t.Errorf("once their pile had gone, %d were admitted", admitted)
-		}
+		c.run(15*time.Second, 500, 1000)
+		c.SlowRetry(func(pause time.Duration, _ <-chan struct{}) {
+			t.Errorf("after the surge, a caller pauses for %v", pause)
+		})
 	}
+}
+
+func TestAPauseEndsOnceThePileHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, woken := newClient(DefaultMaxOpen, DefaultBurst), false
+		c.run(2*time.Second, 200_000, 1000)
+		go c.SlowRetry(func(_ time.Duration, spare <-chan struct{}) {
+			<-spare
+			woken = true
+		})
+		for _, calls := range [][]Ticket{c.pile[MostWindow:], c.pile[:MostWindow]} {
+			if synctest.Wait(); woken {
+				t.Error("it was woken while the window was full")
+			}
+			c.end(calls)
+		}
+		if synctest.Wait(); !woken {
+			t.Error("it still pauses")
+		}
+	})
 }
 
 func TestCrowdedShardsLeaveRoomForTheOthers(t *testing.T) {

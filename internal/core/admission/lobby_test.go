@@ -88,6 +88,17 @@ func TestWhoIsLetInNext(t *testing.T) {
 	}
 }
 
+func TestACallerThatIsHurriedBeforeItJoinsDoesNotWait(t *testing.T) {
+	h := newHall()
+	h.arrive(2*MostWindow, 0)
+	v := &visitor{hall: h}
+	v.entry = h.Arrive(0, &v.ticket)
+	v.entry.Hurry()
+	if v.entry.Join(v); !slices.Contains(h.inside, v) {
+		t.Error("it waits")
+	}
+}
+
 func TestStuckShardsLeaveAnotherItsShareOfTheWindow(t *testing.T) {
 	for _, stuck := range []int{1, shards / 4} {
 		h := newHall()

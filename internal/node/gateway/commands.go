@@ -26,7 +26,7 @@ type intake struct {
 	decoder         decoder    // nothing may keep its command beyond takeOne
 	ready           []*command // for their launch, which is put off so that they share the driver's turn and its writes
 	flights         []*driver.Flight
-	pending         func() int64 // client.pending, as of the latest call for locks
+	started         <-chan struct{} // nil unless a call has gone to a lobby since the last mark: see Flight.Started
 }
 
 // A command is one that has yet to be answered.
@@ -78,7 +78,6 @@ func (in *intake) take(commands []byte, turn *callers.Charge) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for more := true; more; more = len(commands) > 0 {
-		in.keepPace()
 		turn.TakeTurn()
 		for began := clock.Now(); len(commands) > 0 && clock.Now().Sub(began) < longestTurn; {
 			commands = in.takeFew(ctx, commands, turn)
@@ -99,20 +98,6 @@ func (in *intake) takeFew(ctx context.Context, commands []byte, turn *callers.Ch
 		turn.TakeTurn() // in case the command has had to wait
 	}
 	return commands
-}
-
-// keepPace waits while the owners work off a pile of the caller's calls. A call is started several times as fast as it is served,
-// and a pile that went on growing would be refused as overload. One that stands still is not waited for, since other owners may be idle.
-func (in *intake) keepPace() {
-	const pile, pause, mostPauses = 512, 500 * time.Microsecond, 40
-	for i, before := 0, int64(0); in.pending != nil && i < mostPauses; i++ {
-		pending := in.pending()
-		if pending < pile || pending == before {
-			return
-		}
-		before = pending
-		time.Sleep(pause)
-	}
 }
 
 func (in *intake) takeOne(ctx context.Context, encoded []byte) {
@@ -151,6 +136,9 @@ func (in *intake) start(ctx context.Context, c *command, asked *pb.Command, begi
 		st.renew(c)
 		return nil
 	case *pb.Command_Cancel:
+		if r.Cancel == 0 && in.started != nil {
+			return in.mark(c)
+		}
 		in.cancel(r.Cancel)
 		st.reply(c, &pb.Answer{}, nil)
 		return nil
@@ -184,6 +172,16 @@ func (in *intake) begin(ctx context.Context, asked *pb.Command) (*session, error
 		r.RetryOf = in.stream.handleOf(asked.RetryOf)
 	}
 	return in.stream.gateway.begin(ctx, r, place{in.stream, asked.Txn}, beginAnew)
+}
+
+// mark answers once the latest first call has left its lobby. A caller that waits for marks then keeps a surge on its own side, where it costs the node nothing.
+func (in *intake) mark(c *command) error {
+	started := in.started
+	in.started = nil
+	return in.inBackground(c, func(context.Context) (*pb.Answer, error) {
+		<-started
+		return &pb.Answer{}, nil
+	})
 }
 
 func (in *intake) attach(c *command, r *pb.AttachRequest, txn uint64) error {
@@ -240,7 +238,7 @@ func (in *intake) lock(ctx context.Context, c *command, r lockRequest, asked *pb
 		err = in.pay(c, cost+more, c.paid > 0)
 	}
 	if err == nil {
-		err = c.pack()
+		err = c.pack(true)
 	}
 	if err != nil {
 		c.close()
@@ -249,7 +247,10 @@ func (in *intake) lock(ctx context.Context, c *command, r lockRequest, asked *pb
 	if asked.PatienceMs > 0 {
 		c.Call.Deadline = c.arrived.Add(millis(asked.PatienceMs))
 	}
-	c.mostTrust, in.pending = grantTrust, c.session.client.pending
+	if started := c.Started(); started != nil {
+		in.started = started
+	}
+	c.mostTrust = grantTrust
 	in.queue(c)
 	return nil
 }

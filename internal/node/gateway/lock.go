@@ -101,12 +101,12 @@ func (c *lockCall) admit(ctx context.Context) (cost int64, _ error) {
 }
 
 // pack makes the call ready for its launch, which must follow unless this fails.
-func (c *lockCall) pack() error {
+func (c *lockCall) pack(mayWait bool) error {
 	if err := c.fill(c.Driver.Shards()); err != nil {
 		return err
 	}
 	c.Timeout = cmp.Or(millis(c.asked.GetLockTimeoutMs()), c.session.lockTimeout)
-	return driver.Admit(c.session.txn, c.Call)
+	return driver.Admit(c.session.txn, c.Call, mayWait)
 }
 
 func (c *lockCall) fill(shards int) error {
@@ -131,7 +131,7 @@ func (c *lockCall) fill(shards int) error {
 // outcome returns a grant for each request, and the keys that LockAvailable has picked. They must not be told before session.promiseAll.
 // It fills in the spare grants if their number is right.
 func (c *lockCall) outcome(spare []*pb.Grant) (grants []*pb.Grant, picked []*pb.Key, _ error) {
-	if c.Call.Settle(); c.Call.Err != nil {
+	if c.Call.Err != nil {
 		return nil, nil, c.failure()
 	}
 	_, took := c.asked.(*pb.LockTableRequest) // on a sharded table it counts as no entries

@@ -220,7 +220,7 @@ func (s *session) launchInTurn(ctx context.Context, c *lockCall, rollbacks uint3
 	defer s.mu.Unlock()
 	if !s.rollbacks.admits(rollbacks, c.requests) {
 		return s.rollbacks.outOfTurn(rollbacks)
-	} else if err := c.pack(); err != nil {
+	} else if err := c.pack(false); err != nil { // in a lobby, a rollback that is under way could pass it
 		return err
 	}
 	if s.calls == nil {

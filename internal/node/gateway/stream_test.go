@@ -126,6 +126,32 @@ func validateOf(txn uint64) *pb.Command {
 }
 func renewal() *pb.Command { return &pb.Command{Request: &pb.Command_Renew{}} }
 
+// The batch has far more first calls than a window, so most of them go to a lobby.
+func TestNoCommandPassesItsTransactionsCallInALobby(t *testing.T) {
+	t.Parallel()
+	const txns = 2000
+	s, c, table := openStream(t, sharedLocks(t)), native(t, shared), newTable()
+	var commands []*pb.Command
+	for txn := uint64(1); txn <= txns; txn++ {
+		commands = append(commands, &pb.Command{Txn: txn, Begin: &pb.BeginRequest{LeaseMs: minute}, Request: &pb.Command_Savepoint{}})
+	}
+	for txn := uint64(1); txn <= txns; txn++ {
+		if commands = append(commands, lockIn(txn, table, int64(txn))); txn%10 == 0 {
+			commands = append(commands, &pb.Command{Txn: txn, Request: &pb.Command_RollbackTo{RollbackTo: &pb.RollbackToRequest{Savepoint: 1}}})
+		}
+	}
+	s.send(append(commands, &pb.Command{Request: &pb.Command_Cancel{}})...)
+	for _, command := range commands {
+		s.await(command.Id)
+	}
+	s.want(s.lastID, 0)
+	for txn := int64(1); txn <= txns; txn += 3 {
+		if wasRolledBack := txn%10 == 0; held(t, c, table, txn) == wasRolledBack {
+			t.Fatalf("transaction %d: rolled back %t, and held %[2]t", txn, wasRolledBack)
+		}
+	}
+}
+
 // The cancel finds the call on its way to the owner, which grants it with a coarsened range. That cannot be given back.
 func TestACancelledCommandSucceedsIfItsGrantWonTheRace(t *testing.T) {
 	t.Parallel()
