@@ -14,6 +14,7 @@ import (
 
 // WithRecovery lets a transaction lock while the cluster is closed, when the calls of all others fail with ErrUnavailable.
 // It is only for locking again the rows of a transaction that was prepared, and has lost its locks. [Client.Relock] uses it.
+// So it ends with Prepare: until the cluster reopens, the transaction is then granted only what it holds.
 func WithRecovery() TxnOption { return func(t *Txn) { t.unshared().Recovery = true } }
 
 // Recover brings back a cluster that has lost prepared locks, as in a power cut. A database calls it at every start. It needs an admin.
@@ -46,6 +47,7 @@ const relockPatience = time.Second
 // Relock returns the transaction that is prepared under name. It attaches one that still has all its locks.
 // Otherwise it frees what is left, begins another WithRecovery, has lock take the same rows again, and prepares that under name.
 // It may call lock several times. Either way the locks stay until a Release, here or after an Attach.
+// While the cluster is closed, the transaction can ask for a fence of what it holds, but gets no new locks.
 //
 // Of two processes that relock one name, both succeed. The later has the transaction, and the earlier one's calls fail with ErrAborted.
 func (c *Client) Relock(ctx context.Context, name string, lock func(context.Context, *Txn) error, opts ...TxnOption) (*Txn, error) {

@@ -78,6 +78,31 @@ func TestClosedClusterGrantsOnlyToARecovery(t *testing.T) {
 	wantFree(t, c, 1, 1)
 }
 
+// A settlement that is relocked may go on with its work, and must not get the rows of one that has yet to be.
+func TestRelockedTransactionGetsNoNewLocksUntilReopened(t *testing.T) {
+	t.Parallel()
+	c := dial(t, localtest.Start(t, local.Config{Shards: 2}))
+	closure := closeCluster(t, c)
+	var txn *rowlock.Txn
+	for range 2 { // the first locks and prepares, and the second attaches
+		var err error
+		txn, err = c.Relock(soon(t), "settlement", func(ctx context.Context, txn *rowlock.Txn) error {
+			return errors.Join(errOf(txn.Lock(ctx, 1, rowlock.Shared, ints(1)...)), errOf(txn.LockRange(ctx, 1, rowlock.Exclusive, rowlock.Int(10), rowlock.Int(20))))
+		})
+		wantErr(t, err, nil)
+		wantErr(t, errOf(txn.Lock(soon(t), 1, rowlock.Shared, ints(1, 15)...)), nil)
+		wantClosed(t, errOf(txn.Lock(soon(t), 1, rowlock.Shared, ints(1, 2)...)))
+		wantClosed(t, errOf(txn.TryLock(soon(t), 1, rowlock.Exclusive, ints(1)...)))
+		wantClosed(t, errOf(txn.LockTable(soon(t), rowlock.Sharded(2), rowlock.Exclusive)))
+		_, _, err = txn.LockAvailable(soon(t), 1, rowlock.Exclusive, 1, ints(3, 4)...)
+		wantClosed(t, err)
+	}
+	wantErr(t, c.ReopenCluster(soon(t), closure), nil)
+	wantFree(t, c, 1, 2)
+	lock(t, txn, 1, rowlock.Exclusive, 2)
+	release(t, txn)
+}
+
 func TestOnlyTheLatestClosureReopens(t *testing.T) {
 	t.Parallel()
 	c := dial(t, localtest.Start(t, local.Config{Shards: 2}))

@@ -123,7 +123,7 @@ func (r *run) isRefusedAsClosed(c *call) bool {
 	if !errors.Is(c.Err, holder.ErrClusterClosed) {
 		return false
 	}
-	if c.txn.Recovery || !c.locks() || !r.mayRefuse && c.began > r.openSince {
+	if c.txn.Recovery && c.txn.stage == unprepared || !c.locks() || !r.mayRefuse && c.began > r.openSince {
 		r.fail(Closed, "%s: %v", c, c.Err)
 	}
 	return true

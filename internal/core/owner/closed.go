@@ -5,6 +5,7 @@ import "rowlock/internal/net/wire"
 // A cluster is closed while a database locks again the rows whose prepared locks were lost. Package closing has the whole procedure.
 //
 //  1. A closed shard refuses every LOCK but a recovery's. Its transactions keep their locks, and may prepare, attach and release.
+//     A recovery that has prepared is granted only what it holds, for a fence. Whatever else it asks for is new work.
 //  2. A shard is closed only from the start of an epoch. No wait outlives an epoch, so it never grants to an earlier waiter.
 //  3. It opens as soon as its node learns that the cluster has.
 
