@@ -215,6 +215,36 @@ func TestAnOnlyNodeRestartsOpenIfItStoppedWithoutPreparedLocks(t *testing.T) {
 			if len(status.Lost) != test.lost {
 				t.Errorf("the status is %q, with the lost shards %v", status.Problem, status.Lost)
 			}
+			if locks, err := (api.Client{}).Locks(soon(t), cluster.Seeds()[0], api.Query{}); err != nil || len(locks.Unanswered) != test.lost {
+				t.Errorf("a list of the locks lacks the answers of %q: %v", locks.Unanswered, err)
+			}
 		})
+	}
+}
+
+// The second coordinator to stop ends the quorum, and the owner that stops after it can write nothing.
+func TestNodesStoppedInTurnRestartOpenWithoutPreparedLocks(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Shards: 6})
+	c := dial(t, cluster)
+	for table := range 6 {
+		release(t, prepare(t, c, nameOfRow(table), rowlock.Table(table)))
+	}
+	c.Close()
+	for node := range 3 {
+		wantErr(t, cluster.Signal(node, syscall.SIGTERM), nil)
+		<-cluster.Ended(node)
+	}
+	for node := range 3 {
+		wantErr(t, cluster.StartNode(node), nil)
+	}
+	var status api.Status
+	eventually(t, "the cluster is back", func() bool {
+		status = statusOf(t, cluster, 0)
+		return status.Ready || status.AwaitsRecovery
+	})
+	if !status.Ready {
+		t.Error(status.Problem)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"rowlock/lab/local"
@@ -168,4 +169,17 @@ func TestABackupOfAClusterThatHasPreparedStartsClosed(t *testing.T) {
 	dir := t.TempDir()
 	o.run("", "will start closed", "restore", fileWith(t, o.run("", "", "backup")), "--no-storage-keeps-fences", "--dir", dir+"/n0")
 	operator{t, startUp(t, dir, "--nodes", "1").nodes()[0]}.run("lock 7 1\n", "the cluster is closed", "shell")
+}
+
+func TestUpResumesOpenIfItStoppedWithoutPreparedLocks(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	dir := t.TempDir()
+	up := startUp(t, dir, "--shards", "4")
+	operator{t, up.nodes()[0]}.run("lock 7 1\nprepare xid\nrelease\n", "released", "shell")
+	up.Process.Signal(syscall.SIGTERM)
+	up.Wait()
+	if status := startUp(t, dir).ask("status"); strings.Contains(status, "NOT READY") {
+		t.Error(status)
+	}
 }

@@ -23,7 +23,7 @@ func init() {
 		Short: "Run a cluster of node processes on this machine",
 		Long: `Start node processes on free loopback ports, restart any that ends, and stop them all on SIGINT or SIGTERM.
 Once every shard serves, DIR/cluster.json lists them. A folder that was used before resumes its cluster.
-If that was killed while it had prepared transactions, it waits for their recovery, and says what to type.`,
+If that may have lost prepared locks, it waits for their recovery, and says what to type.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := positive(cmd, "nodes", "zones", "shards", "budget", "exact-limit"); err != nil {
@@ -40,14 +40,16 @@ If that was killed while it had prepared transactions, it waits for their recove
 				return err
 			}
 			defer c.Stop()
+			admin, _ := api.NewClient(c.Certs("admin")) // the cluster has just been started with it
 			first, scheme := c.Nodes()[0], "http"
 			if cfg.TLS {
 				scheme = "https"
 				fmt.Fprintf(cmd.OutOrStdout(), "present --certs %s, or %s\n", c.Certs("admin"), c.Certs("client"))
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%d nodes serve; they are listed in %s\nseed %s, HTTP %s://%s\n%s",
-				cfg.Nodes, filepath.Join(cfg.Dir, "cluster.json"), first.Addr, scheme, first.HTTP, recoveryAdvice(ctx, c))
+				cfg.Nodes, filepath.Join(cfg.Dir, "cluster.json"), first.Addr, scheme, first.HTTP, recoveryAdvice(ctx, c, admin))
 			<-ctx.Done()
+			admin.ClearMarks(context.WithoutCancel(ctx), c.Seeds()) // Stop kills the nodes
 			return nil
 		},
 	}
@@ -68,12 +70,11 @@ If that was killed while it had prepared transactions, it waits for their recove
 }
 
 // recoveryAdvice says what to type if the cluster was killed while it had prepared locks, or is closed. Otherwise it is empty.
-func recoveryAdvice(ctx context.Context, c *local.Cluster) string {
+func recoveryAdvice(ctx context.Context, c *local.Cluster, admin api.Client) string {
 	flags := "--addr " + c.Seeds()[0]
 	if certs := c.Certs("admin"); certs != "" {
 		flags += " --certs " + certs
 	}
-	admin, _ := api.NewClient(c.Certs("admin")) // the cluster has just been started with it
 	if s, err := admin.Quorum(ctx, c.Seeds()[0]); err != nil || !s.Closed && len(s.Lost) == 0 {
 		return ""
 	}

@@ -49,6 +49,7 @@ func (n *node) leave(ctx context.Context) {
 	}
 	if !spared {
 		n.keepQuorum(ctx, deadline)
+		n.clearMarksOfOthers(ctx, in)
 	}
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, time.Second) // it holds nothing, so failing to resign costs nobody a lock
@@ -80,6 +81,24 @@ func (n *node) keepQuorum(ctx context.Context, deadline time.Time) {
 			return
 		}
 	}
+}
+
+// clearMarksOfOthers is for a node whose stop may end the quorum. An owner that stops after that cannot clear its own.
+func (n *node) clearMarksOfOthers(ctx context.Context, in *placement.Incarnation) {
+	m, _ := in.View.Map()
+	if n.supervisor.Votes() && slices.ContainsFunc(m.Shards, func(s record.Shard) bool { return s.Mark.IsSet() }) {
+		n.network.peers.ClearMarks(ctx, m.OwnerAddrs())
+	}
+}
+
+// clearMarks answers api.Client.ClearMarks.
+func (n *node) clearMarks(ctx context.Context, none struct{}) (struct{}, error) {
+	agent := n.agent.Load()
+	if agent == nil {
+		return none, api.ErrNotJoined
+	}
+	agent.ClearMarks(ctx)
+	return none, nil
 }
 
 // othersAreInUse reports whether a node that is staying has a client or a transaction.

@@ -66,6 +66,7 @@ func (n *node) routes(inspector *inspect.Inspector, closer *closing.Closer) *htt
 	mux.Handle("POST /v1/kill", accept(inspector.Kill))
 	mux.Handle("POST /v1/close", accept(closer.Close))
 	mux.Handle("POST /v1/reopen", accept(closer.Reopen))
+	mux.Handle("POST /v1/clear-marks", accept(n.clearMarks))
 	mux.Handle("POST /v1/init", accept(commands.Init))
 	mux.Handle("POST /v1/moment", accept(commands.Moment))
 	mux.Handle("POST /v1/recover", accept(commands.Recover))

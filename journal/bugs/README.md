@@ -99,6 +99,8 @@ These are fixed.
 | --- | --- |
 |  | [A flash sale stopped the whole ledger](a-flash-sale-stopped-everyone.md) |
 |  | [Attaches that were repeated overtook one another for ever](attaches-overtook-one-another-for-ever.md) |
+|  | [A relocked settlement was granted another transaction's undecided rows](a-relocked-settlement-got-undecided-rows.md) |
+|  | [A planned stop with nothing prepared needed a recovery](a-planned-stop-needed-a-recovery.md) |
 |  | [Prepared locks went to rivals after a brief outage of two nodes](prepared-locks-went-to-rivals.md) |
 |  | [A frozen shard named a standby that had dropped its copy](a-frozen-shard-named-a-standby-without-a-copy.md) |
 |  | [A row of pgfence could not change its lock table, and the recipe for that did not wait](a-row-could-not-change-its-lock-table.md) |

@@ -17,7 +17,7 @@ import (
 //  3. The shard is settled while the keepers have saved the mark, and it names the present pair. Only then is anything answered about
 //     a prepared branch, or are its keys freed. That includes a RELEASE that finds no such branch, since a former holder may have one.
 //     A refusal or a notice promises nothing, and does not wait for that. Otherwise a cycle through its transaction could stay hidden.
-//  4. An owner clears the mark after a long time without prepared branches, or as it stops without any.
+//  4. An owner clears the mark after a long time without prepared branches, or if it has none as it or the cluster stops.
 //     From when it has asked for that, the shard is unsettled until a later record is saved.
 //
 // So every answer was given under a saved mark, with the change at both holders. A later mark names only nodes that have all answered

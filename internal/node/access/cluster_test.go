@@ -122,7 +122,7 @@ func testRoles(t *testing.T, c *local.Cluster) {
 	routes := map[certs.Role]string{
 		certs.Client: "GET /readyz, GET /metrics, GET /v1/owner, POST /rowlock.v1.Locks/Begin, POST /grpc.health.v1.Health/Check",
 		certs.Admin: "POST /v1/kill, POST /v1/drain, POST /v1/init, POST /v1/moment, POST /v1/recover, POST /v1/coordinators/move, POST /v1/coordinators/seating, POST /v1/keepers/give-up, " +
-			"POST /v1/close, POST /v1/reopen, POST /rowlock.v1.Locks/CloseCluster, POST /rowlock.v1.Locks/ReopenCluster, POST /rowlock.v1.Locks/SetTable, " +
+			"POST /v1/close, POST /v1/reopen, POST /v1/clear-marks, POST /rowlock.v1.Locks/CloseCluster, POST /rowlock.v1.Locks/ReopenCluster, POST /rowlock.v1.Locks/SetTable, " +
 			"POST /v1/tables, GET /v1/tables, GET /v1/backup, GET /debug/pprof/heap, GET /v1/stats, " +
 			"GET /v1/status, GET /v1/locks, GET /v1/waits, GET /v1/deadlocks, GET /v1/top, GET /v1/overview, GET /, GET /console/main.js",
 		certs.Node: "POST /v1/lease, GET /v1/overdue, POST /v1/hello, POST /v1/plan, POST /v1/node/offer, POST /v1/node/streams, POST /v1/node/trunk, POST /v1/node/spares, POST /v1/node/feed, POST /v1/node/feed/relay, POST /v1/node/kill, GET /v1/node/report/x",

@@ -1,6 +1,10 @@
 package api
 
-import "context"
+import (
+	"context"
+	"sync"
+	"time"
+)
 
 // HowToRecover is what an operator is told when a cluster is closed, or has lost prepared locks.
 const HowToRecover = `start the databases' recovery; or run "rowlock close", have each database lock its undecided rows again, and run "rowlock reopen" with the name that was printed`
@@ -29,4 +33,19 @@ func (c Client) Close(ctx context.Context, addr string, r Close) (Closure, error
 func (c Client) Reopen(ctx context.Context, addr string, closure Closure) error {
 	_, err := post[struct{}](ctx, c, addr, "/v1/reopen", closure)
 	return err
+}
+
+// clearWithin keeps a silent node from holding up a stop. The others take some 15 ms.
+const clearWithin = 2 * time.Second
+
+// ClearMarks is for a cluster that is about to stop. It has the nodes at addrs clear the marks of their shards without prepared locks.
+// It reports no failure, since a mark that stays costs only a recovery.
+func (c Client) ClearMarks(ctx context.Context, addrs []string) {
+	ctx, cancel := context.WithTimeout(ctx, clearWithin)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, addr := range addrs {
+		asking.Go(func() { _, _ = post[struct{}](ctx, c, addr, "/v1/clear-marks", struct{}{}) })
+	}
+	asking.Wait()
 }

@@ -105,6 +105,9 @@ func (in *Inspector) reports(ctx context.Context, nodes []api.NodeStatus, parts 
 	return reports, from, c
 }
 
+// lostHolders stands for the owner of a lost shard, among the nodes that have not answered.
+const lostHolders = "the holders of the shards that have no owner"
+
 // maxSurveys bounds how often the owners are asked for one answer, while shards keep moving.
 const maxSurveys = 3
 
@@ -128,6 +131,9 @@ func (in *Inspector) askOwners(ctx context.Context, scope api.Query, parts api.P
 		}
 		nodes := slices.DeleteFunc(in.listNodes(m, memberList), func(n api.NodeStatus) bool { return !slices.ContainsFunc(n.Shards, matters) })
 		reports, from, coverage := in.reports(ctx, nodes, parts, q)
+		if slices.ContainsFunc(m.Lost(), matters) {
+			coverage.Unanswered = append(coverage.Unanswered, lostHolders)
+		}
 		if err == nil { // without a quorum this node hears of no move
 			coverage.Moved = in.ownersOfMoved(ctx, m, matters)
 		}

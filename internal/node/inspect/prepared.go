@@ -27,7 +27,7 @@ func (in *Inspector) Prepared(ctx context.Context, q api.Query) (api.Prepared, e
 		return in.config.Peers.PreparedHere(ctx, addr, q)
 	})
 	if len(m.Lost()) > 0 {
-		unanswered = append(unanswered, "the holders of the shards that have no owner")
+		unanswered = append(unanswered, lostHolders)
 	}
 	sums, more, coverage := preparedSums{}, false, api.Coverage{Unanswered: unanswered, Unfinished: []string{}}
 	for i, answer := range answers {

@@ -25,7 +25,7 @@ func markToCore(m record.Mark) owner.Mark {
 
 func (a *Agent) self(shard int, s record.Shard) owner.Self {
 	addr := a.In.Self().Addr
-	return owner.Self{ID: a.In.ID, Holder: s.Mark.Names(addr), Saved: a.slots[shard].save.revision.Load(), Stopping: a.Stopping(),
+	return owner.Self{ID: a.In.ID, Holder: s.Mark.Names(addr), Saved: a.slots[shard].save.revision.Load(), Stopping: a.Stopping() || a.clearing.Load() > 0,
 		Named: slices.Contains([]string{s.Owner.Addr, s.Standby.Addr, s.Incoming().Addr}, addr)}
 }
 
@@ -67,9 +67,11 @@ const (
 	clearPollEvery = 2 * time.Millisecond
 )
 
-// ClearMarks is for a node that has begun to stop. It returns once its shards without prepared locks have no marks, and that is saved.
-// If the whole cluster is stopping, those shards then begin again with no operator.
+// ClearMarks is for when the node or its cluster is about to stop. It returns once its shards without prepared locks have no marks,
+// and that is saved. After a full stop, those shards then begin again with no operator.
 func (a *Agent) ClearMarks(ctx context.Context) {
+	a.clearing.Add(1)
+	defer a.clearing.Add(-1)
 	ctx, cancel := context.WithTimeout(ctx, clearWithin)
 	defer cancel()
 	for cleared := false; ; cleared = true {
