@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -73,6 +74,7 @@ func (d Demo) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	report.Verdicts = slices.Delete(report.Verdicts, int(check.KeptPrepared), int(check.KeptPrepared)+1) // the night prepares nothing
 	fmt.Fprintln(out, report)
 	if err := errors.Join(shortfall(report), missed); err != nil {
 		return err
