@@ -3,8 +3,8 @@
 - **Problem.** 15,000 buyers reached 12 items within 1.2 s, with a lock timeout of 300 ms and immediate retries. Orders that shared no row with them had a p99 of 0.8 to 2.6 s, against 1.2 ms before, and the jam outlasted the sale.
 - **Options.** Make a doomed wait cheap at its owner; let it wait in its client; or slow the retries, by a backoff or by what the owner measures.
 - **Choice.** The first and the last. Neither is enough alone.
-- **Deciding number.** On a machine to itself the orders' p99 is 4.1 to 5.4 ms, against 3.2 to 3.5 ms if the buyers have no timeout at all.
-- **Status.** It stands. The goal was three times the calm p99, and is [narrowly missed](#what-is-left).
+- **Deciding number.** The orders' p99 is 4.1 to 7.1 ms where the owner can carry the first attempts, and 76 to 220 ms where it cannot. Nobody fails, and the jam ends with the rush.
+- **Status.** It stands. The goal was three times the calm p99, and is [missed](#what-is-left).
 
 *The code.* 581543c7 has the first pause, which lost to that of 366d985a. The variants without one part are a changed line each. All measurements and checks here were model-run.
 
@@ -51,6 +51,17 @@ For the next table, two such sales ran side by side, on 16 hardware threads each
 | rules 1 and 2 alone | 250, 260, 282 | all, after 6.8 to 8.3 s |
 | all four, in 12 runs | 4.0 to 135, and 22 in the median | all, after 5.0 to 6.5 s |
 
+With a machine of 32 threads to itself, the sale was run in two series:
+
+| | the orders' p99, ms | the last buyer, s |
+| --- | --- | --- |
+| just after rule 4, on one machine | 4.8, 4.1, 5.4 | 4.5 to 5.3 |
+| the same with no timeouts | 3.2, 3.3, 3.5 | 4.7 to 4.9 |
+| 23c7237a, on another | 76, 125, 7.1, 5.0, 175, 81, 196, 157, 220, 86 | 5.2 to 7.7 |
+
+In the bad runs the two seconds of the rush are slow, and mostly the one in which those who paused for 2 s come back. The others have a p99 of 1 to 7 ms.
+We could not tell whether the second machine was slower, or the code had become so: on our own, which was busy, both versions had 150 to 240 ms.
+
 In the simulated world, six items get 7,200 buyers, and a message costs an owner 6 µs. The orders' p99 there is 151 ms without the pause, and 3.1 ms with it, as when calm.
 
 ## Wrong guesses
@@ -60,6 +71,7 @@ In the simulated world, six items get 7,200 buyers, and a message costs an owner
 - **That a queue has stopped when four hand-overs are missed.** On a busy machine that happens often, and each time the whole tail was reported. Now the holder must also be known to wait. A cycle through a tail ends within 25 ms, and would take 102 ms by the time limit alone.
 - **That a queue sees its own grants.** A `LockAll` changes queues when it asks early for its other parts, so its first queue seemed to have stopped, and items sold at 300 a second. To count those grants in that queue's own pace made it long, and a call was then passed 65 times. So the pauses keep a pace of their own.
 - **That a trickle for each shard would do.** The items of a sharded table had one each, and the longest pause was 68 ms.
+- **That a node which is behind should lengthen its pauses,** to 200 times its delay. In the simulated world, at 8, 9 and 11 µs a message, the p99 was 8.6, 24 and 183 ms with that, and 9.0, 23 and 175 without.
 - **That those who pause should count towards a long queue,** so that its members yield. It changed nothing.
 
 ## Other shapes and workloads
@@ -90,8 +102,9 @@ Of 30,000 simulated seeds, eight failed before and eight after.
 
 ## What is left
 
-- **The rush itself.** Even patient buyers take the p99 to 2.6 times its calm value, and each that times out adds a withdrawal, a release and a second attempt. An owner that cannot carry the first attempts is overloaded until they stop, for a second or so.
+- **The rush itself.** Even patient buyers take the p99 to 2.6 times its calm value, and each that times out adds a withdrawal, a release and a second attempt. Together they take three quarters of the owner's reading thread on our machine. An owner that cannot carry them is overloaded until they stop, for a second or two.
+  An owner could decline to queue a call that is sure to time out, which would save about half of that. Its client would then have to ask again once anybody waited for its transaction. That was not built.
 - **Retries that cannot be slowed.** A deadline on each attempt allows a pause of 0.25 s, and a retry within one transaction none: [that bug is open](bugs/retries-under-deadlines-are-hardly-slowed.md).
 - **An account at ten times its capacity** still costs its bystanders four times their calm p99, and six times with merchants, if node and generator share cores. That is the collectors, which mark 20,000 waiting callers. With `GOGC=off` in both, single runs had 0.97 and 2.1 ms, against 2.3 and 3.6, and 0.96 when calm.
-  With cores of their own and one of the two collectors on, they had 1.2 to 1.3 ms and 2.4 ms. In the sale, `GOGC=400` gave 5.9 and 6.9 ms against 7.4 and 22 on a busy host. So a node might collect less often while its heap grows. That was not built.
+  With cores of their own and one of the two collectors on, they had 1.2 to 1.3 ms and 2.4 ms. With both on, five runs on another machine had 1.7 to 2.7 ms and 3.7 to 7.2 ms. In the sale, `GOGC=400` gave 5.9 and 6.9 ms against 7.4 and 22 on a busy host. So a node might collect less often while its heap grows. That was not built.
 - **Calling callers back** when their queue has room would spare the retries that come during the rush, a quarter of its attempts. It needs a new message, and state for each caller at both ends. It was not built.

@@ -9,4 +9,6 @@ Ids: none (found later). State: open.
 **Cause.** Retries are slowed by a late return from the release. `Run` may take only 0.25 s beyond its deadline, and the TypeScript and Java libraries wait only that long for any release after a failure.
 `Release` returns at once if its context has ended, and a transaction that repeats its call does not release at all. To hold that call back in the client would hide its edges.
 
+No pause can slow first attempts either. At 12,500 a second those took others' p99 to 76 to 220 ms in eight runs of ten on one machine.
+
 **Test.** `TestAFlashSaleUnderShortDeadlinesSparesOtherOrders` in `lab/sim/world/sale_test.go`.
