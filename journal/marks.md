@@ -82,4 +82,5 @@ A mark takes about 85 bytes in the keepers' record. A cluster that never prepare
 
 Seeds that prepare lose owner and standby together, start new raft groups that go back to the saved mark, and stop the whole cluster. Those from 3,000,000,000 on do little else.
 The oracle works out by itself which holders must still have a shard's locks, and requires their claim. It excuses a lost prepared lock only after the operator's word, which it gives only if no holder is left.
+At 23c7237a, 16 of 60,000 ordinary seeds failed, 13 of them by late cycles, and none by a lost or revived lock. Shortly before, none of 24,000 from 3,000,000,000 on did.
 Thirteen planted bugs break these rules. Three of them took about 3,000 seeds to catch, or were missed in 5,000. Now that seeds also strike an owner that has yet to replace a lost holder, and hide the clearing of its mark from it, those take 66, 624 and 1,648.

@@ -105,7 +105,7 @@ func (r *run) giveUp(shard int) {
 	r.Unmark(shard)
 }
 
-// mayAwaitMark is rule 27.3. It reports whether t has called Prepare, and a shard may lately have lacked a standby, or the keepers' word.
+// mayAwaitMark is rule 27.5. It reports whether t has called Prepare, and a shard may lately have lacked a standby, or the keepers' word.
 func (r *run) mayAwaitMark(t *txn) bool {
 	since := r.Now - slow(victimGrace)
 	if r.Memory < ampleMemory { // no node may have room for a copy
