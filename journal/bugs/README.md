@@ -354,6 +354,7 @@ These are fixed.
 | --- | --- |
 |  | [A transaction passed a sharded table's limit while that was rising](a-rising-limit-was-passed.md) |
 |  | [A LockAvailable that a limit had cut short looked complete](a-truncated-lockavailable-looked-complete.md) |
+|  | [A victim's timer outlived its sealed shard, and crashed the node](a-victims-timer-outlived-its-sealed-shard.md) |
 |  | [A paused `Move` held up all of pgfence](a-paused-move-held-up-all-of-pgfence.md) |
 |  | [A new pin forgot which rows had moved](a-new-pin-forgot-the-moves.md) |
 |  | [A stock gRPC client misread two answers](a-stock-grpc-client-misread-two-answers.md) |

@@ -91,6 +91,22 @@ func TestPrepareWaitsUntilItsMarkIsSaved(t *testing.T) {
 	}
 }
 
+// The victim's timer outlives the sealed shard, and must not release its locks in the lock table of a later epoch.
+func TestAVictimOfADroppedShardLeavesTheNextEpochAlone(t *testing.T) {
+	s, a, _ := newPairOfMany(t)
+	p, _ := s.prepare(a)
+	if !a.Kill(p.id(1), "killed", a.now) {
+		t.Fatal("there is no such transaction")
+	}
+	a.restart()
+	a.must(a.Open(0, 9, false, a.now))
+	rival := a.connect(2)
+	rival.ok(with(lockOf(1, 1, 7), func(r *wire.Request) { r.Epoch = 9 }))
+
+	a.pass(2*wire.VictimGrace, rival)
+	a.connect(3).gets(wire.Status_CONFLICT, with(inManner(wire.Manner_NO_WAIT, lockOf(1, 1, 7)), func(r *wire.Request) { r.Epoch = 9 }))
+}
+
 func TestAShardWithoutPrepareIsNeverMarked(t *testing.T) {
 	s, a, b := newPairOfMany(t)
 	s.ok(a.connect(1), durable(lockOf(1, 1, 7)))
