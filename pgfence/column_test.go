@@ -77,7 +77,7 @@ func TestInstallTakesNoColumnOfTheUsersForFences(t *testing.T) {
 func TestAPartitionKeepsAColumnOfItsOwn(t *testing.T) {
 	scenes := map[string]func(bank){}
 	for _, farms := range []string{
-		"not null); insert into farms values (101, 0, 250)", "not null default 0); insert into farms values (101, 0, 250)", "not null)",
+		"not null); insert into farms values (101, 0, 250)", "not null default 0); insert into farms values (101, 0, 250)", "not null)", "not null default 0)",
 	} {
 		scenes["fence bigint "+farms] = func(b bank) {
 			b.exec(anew + splitAccounts)
@@ -98,14 +98,23 @@ func TestAPartitionKeepsAColumnOfItsOwn(t *testing.T) {
 			}
 		}
 	}
+	scenes["with nothing but 0, until it has the comment"] = func(b bank) {
+		b.exec(anew + splitAccounts)
+		b.must(b.install())
+		b.exec("create table farms (id bigint primary key, balance bigint not null, fence bigint not null default 0); insert into farms values (101, 0);" + attachFarms)
+		b.wantColumnRefused(b.install())
+		b.wantInstall(b.update("balance = 7", 101))
+		b.exec("comment on column farms.fence is 'pgfence'")
+		b.must(errors.Join(b.install(), b.update("balance = 7", 101)))
+	}
 	for _, policy := range []string{"false", "current_setting('app.tenant') = 'a'"} {
 		for _, fence := range []int{0, 120} {
-			scenes[fmt.Sprint(fence, " behind the policy ", policy)] = func(b bank) {
+			scenes[fmt.Sprint(fence, " at an upgrade, behind the policy ", policy)] = func(b bank) {
 				b.exec(anew + "grant all on schema public to pg_database_owner")
 				owner := b
 				owner.db = b.with("role", "pg_database_owner")
 				owner.exec(splitAccounts)
-				b.must(owner.install())
+				owner.exec(b.installOf("b8a2a260"))
 				owner.exec(fmt.Sprintf(`create table farms (id bigint primary key, balance bigint not null, fence bigint not null default 0);
 					insert into farms values (101, 0, %d); alter table farms enable row level security, force row level security;
 					create policy hides on farms using (%s); %s`, fence, policy, attachFarms))

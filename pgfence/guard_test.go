@@ -155,6 +155,7 @@ func TestGuards(t *testing.T) {
 		"an update of one row can move it to another partition, and a writer without fences cannot": func(b bank) {
 			b.partition(2)
 			b.exec("create table spare (fence bigint not null default 0, balance bigint not null, id bigint not null); alter table accounts attach partition spare default")
+			b.exec("comment on column spare.fence is 'pgfence'")
 			b.must(accounts.Install(b.Context(), b.db))
 			b.must(b.update("id = 0", 11))
 			b.must(b.update("id = -1", 2))

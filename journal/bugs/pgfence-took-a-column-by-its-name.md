@@ -18,7 +18,8 @@ Ids: none (found later). State: fixed.
 | another name | Views, grants and queries name the column. |
 
 **Cost.** A schema that declares the column itself needs the comment before its first `Install`. The upgrade locks each table once.
-One case still goes by the values: a partition that is attached with `default 0` and nothing but 0. That is how a partition was prepared for earlier releases, and its column is the parent's from then on.
+So does a table that is attached as a partition. At first one with `default 0` and nothing but 0 was taken, since that is how a partition was prepared for earlier releases.
+A second model-run check showed that a user's own column can look just so: its zeros were overwritten, and so was a 250 that came later. A `CHECK` could keep such later values out, but would not save the zeros.
 A column that an earlier release has wrongly taken stays pgfence's.
 
 **Tests.** `TestInstallTakesNoColumnOfTheUsersForFences`, `TestAPartitionKeepsAColumnOfItsOwn` and `TestColumnsOfEveryReleaseAreMarkedAndOutliveADump` in `pgfence/column_test.go`. Scenes of each failed before.

@@ -56,7 +56,6 @@ end $$;
 create or replace function rowlock_may_mark(relation oid) returns boolean language plpgsql as $$
 declare
     lowest_fence constant bigint := 1::bigint << 43; -- of epoch 1, in every release
-    is_partition boolean := (select relispartition from pg_class where oid = relation);
     is_inherited boolean := (select not attislocal from pg_attribute where attrelid = relation and attname = 'fence');
 begin
     if @home@.rowlock_awaits_mark(relation) then
@@ -66,12 +65,6 @@ begin
     if exists (select from @home@.rowlock_above(relation) as above where @home@.rowlock_awaits_mark(above)
         and (is_inherited or not exists (select from pg_trigger where tgrelid = above and starts_with(tgname, 'rowlock_guard_rows')))) then
         return @home@.rowlock_all_rows_meet(relation, 'fence = 0 or fence >= ' || lowest_fence);
-    end if;
-    -- A partition's column is its parent's, so the parent's mark covers it unless it has brought a default or a value of its own.
-    if is_partition and exists (select from @home@.rowlock_above(relation) as above where @home@.rowlock_is_marked(above))
-        and exists (select from pg_attribute join pg_attrdef on (adrelid, adnum) = (attrelid, attnum)
-            where attrelid = relation and attname = 'fence' and pg_get_expr(adbin, adrelid) = '0') then
-        return @home@.rowlock_all_rows_meet(relation, 'fence = 0');
     end if;
     return false;
 end $$;
