@@ -24,3 +24,5 @@ Only a smaller first pile would avoid that, and until a failover is overdue the 
 **Cost.** In a pile, a first call can be passed by later ones for other shards. A call that has waited for an absent shard can still be refused.
 
 **Test.** `TestAPileIsServedInOrderAndAWindowAtATime` in `internal/core/admission/lobby_test.go`, and `TestAnAbsenceThatOutlastsAFailoverShedsTheNewestOfItsPile`. `TestABusyClientIsAsQuickAsBeforeSoonAfterAStall` in `lab/bench/stall_test.go` shows what is left, on real processes, and can pass by chance. On three cores of a busy machine it failed in three runs of five, in one of which the client was behind even before the stall. At a tenth of the peak the p99 was back after 1 s, in two runs of two. A pile that fills has [that of a rolling restart](a-rolling-restart-at-full-load-refuses-calls.md).
+
+**Since then** [a pile leaves its backlog only as the window allows](../jams.md). At half the peak, `rowlock bench stall` had its p99 back after 1 s in two runs of three on seven idle cores. In the third it was not back to twice its calm value within 5 s.
