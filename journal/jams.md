@@ -86,6 +86,24 @@ With endless retries at three times the peak, 130,000 callers are asleep at any 
 
 A narrow window raises the peak, which is why a surge commits more than b8a2a260 could carry. `rough-night --clients 1` failed nobody in six runs of six, with its owner killed or paused.
 
+## What it costs
+
+These are three alternate runs of each on eight idle cores, in thousands of transactions a second, with a widest window of 1,024. The later code also had other changes.
+
+| `rowlock bench` | b8a2a260 | later |
+| --- | --- | --- |
+| `deep` | 9.2 to 10.6 | 10.9 to 11.7 |
+| `hot` | 17.7 to 18.5 | 17.1 to 18.2 |
+| `uniform` | 158 to 177 | 158 to 177 |
+| `uniform --public-api` | 61 to 71 | 58 to 71 |
+| `fee`, the bystanders' p99 in ms | 1.8 to 3.1 | 1.5 to 3.1 |
+| `convoy`, likewise | 2.2 to 3.4 | 2.2 to 3.1 |
+| `uniform`, with 2,000 callers of one client that is 2 ms away | 117 to 125 | 108 to 116 |
+| `day`, likewise | 78 to 80 | 76 to 78 |
+| its p99 in ms | 57 to 75 | 119 to 158 |
+
+The far client had gained by the leaks, so the widest window is now 2,048. On five busy cores that took its `uniform` from 59 and 63 to 64 and 66, against 70 and 73 for b8a2a260. The rest of that loss, and the p99 of `day`, were not traced.
+
 ## Wrong guesses
 
 - *That the three trials together were enough.* They passed by luck. The second and third leaks each undid the window in some runs, and only printing the counts showed that.
