@@ -267,6 +267,7 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 | [checked-before-release](checked-before-release.md) | every promise again on the final code, on one machine and on ten |
 | [checking-the-checkers](checking-the-checkers.md) | seeds in which trouble lasts, nodes with the race detector, and what CI still cannot require |
 | [checked-after-the-review](checked-after-the-review.md) | every promise again after the fixes of a hundred bugs, with upgrades, TLS, pgfence and TypeScript |
+| [stored-data-checked-from-outside](stored-data-checked-from-outside.md) | pgfence under faults and moves, stops, the API's limits, and a verdict on each changed test |
 
 ## Older words
 
