@@ -63,8 +63,10 @@ func rarely[T any](random *rand.Rand, times int, choices ...T) (choice T) {
 	return choice
 }
 
-func newProfile(random *rand.Rand) profile {
+func newProfile(seed uint64, random *rand.Rand) profile {
 	p := profile{cluster: newCluster(random), work: newWork(random)}
+	// Packing changes no answer. It has dice of its own, so that a seed can be compared with and without it.
+	p.cluster.PackAbove = rarely(rand.New(rand.NewPCG(seed, 1)), 2, 1, 1, 2, 4)
 	for i := range 1 + random.IntN(maxTables) {
 		p.tables = append(p.tables, newTable(random, i))
 	}
@@ -210,8 +212,8 @@ func (t *table) divide(shards int) {
 
 func (p *profile) String() string {
 	c := &p.cluster
-	s := fmt.Sprintf("%d nodes, %d shards, %v+%v one way, %d bytes of lock memory, slices of %d, credit %d, lateness %v, idle limit %v, bounds %+v",
-		c.Nodes, c.Shards, c.Latency, c.Jitter, c.Memory, c.Slice, c.MostCredit, c.Lateness, c.IdleLimit, c.Bounds)
+	s := fmt.Sprintf("%d nodes, %d shards, %v+%v one way, %d bytes of lock memory, slices of %d, packing above %d, credit %d, lateness %v, idle limit %v, bounds %+v",
+		c.Nodes, c.Shards, c.Latency, c.Jitter, c.Memory, c.Slice, c.PackAbove, c.MostCredit, c.Lateness, c.IdleLimit, c.Bounds)
 	s += fmt.Sprintf("; %d clients with %d transactions each; %+v; %+v", p.clients, p.perClient, p.trouble, p.lasting)
 	for _, t := range p.tables {
 		s += fmt.Sprintf("; table %s has %d keys and %+v", t.id, len(t.keys), t.limits)

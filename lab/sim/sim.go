@@ -28,6 +28,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/sim/meter"
 	"rowlock/lab/sim/world"
@@ -116,7 +117,8 @@ type run struct {
 
 	views   []view // by shard
 	scratch sight
-	version int // counts changes to the views
+	locks   []held.Lock // of one holding, while it is read
+	version int         // counts changes to the views
 
 	passed   map[*ask]*passing
 	victims  map[string]*txn // by the calls of their cycles
@@ -135,7 +137,7 @@ type run struct {
 func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	r := &run{
-		seed: seed, profile: newProfile(random),
+		seed: seed, profile: newProfile(seed, random),
 		closing: map[*world.Client]bool{}, mayCoarsen: map[lockID]*call{}, greeted: map[*world.Client]time.Duration{},
 		toldLeft: map[*world.Client]uint64{}, passed: map[*ask]*passing{}, victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
 	}

@@ -24,6 +24,7 @@ type Counts struct {
 	Doubted                              int // releases that were asked for after the trust in a lock had run out
 	QueueYields                          int // of those below, the yields to a long queue
 	Yields, Returned, Idlers             int // calls that yielded, retries that came back, and those whom the idle limit ended
+	Packed                               int // times that a holding was seen with packed keys
 	KeptOut                              int // times that an audit has found a call outside a gate
 	Passed                               int // times that the oldest call at a key was
 	Compared                             int // times that a mirrored branch was compared with its copy
@@ -41,7 +42,7 @@ func (c *Counts) all() []*int {
 	return []*int{
 		&c.Seeds, &c.Steps, &c.Faults, &c.Moves, &c.Txns, &c.Grants, &c.Coarsened, &c.Victims, &c.Passes, &c.Aborts, &c.Unavailable,
 		&c.Unlocks, &c.Surveyed, &c.Scans, &c.Spanned, &c.Framed, &c.Recalls, &c.Shadows, &c.Doubted, &c.Yields, &c.QueueYields, &c.Returned, &c.Idlers,
-		&c.KeptOut, &c.Passed, &c.Compared, &c.Survived, &c.Attached, &c.Claims, &c.GivenUp, &c.Closures, &c.Unsent,
+		&c.Packed, &c.KeptOut, &c.Passed, &c.Compared, &c.Survived, &c.Attached, &c.Claims, &c.GivenUp, &c.Closures, &c.Unsent,
 	}
 }
 

@@ -228,7 +228,12 @@ func (r *run) look(shard int) {
 func (r *run) read(b *locktable.Branch) {
 	t, s := r.txn(b.ID.Seq), &r.scratch
 	for _, h := range b.Held.Holdings() {
-		for l := range h.Locks {
+		r.locks = slices.AppendSeq(r.locks[:0], h.Locks)
+		if h.Packed() { // those come by key, and the checks go by call
+			r.counts.Packed++
+			slices.SortStableFunc(r.locks, func(a, b held.Lock) int { return cmp.Compare(a.Call, b.Call) })
+		}
+		for _, l := range r.locks {
 			t.hadRange, t.coarsened = t.hadRange || l.Form != held.Keys, t.coarsened || l.Form == held.Coarsened
 			s.add(record{claimOf(spanOf(l.Keys), l.Mode), t, placeOf(h.Table.ID), l.Call, l.Form})
 		}

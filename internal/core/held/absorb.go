@@ -21,10 +21,16 @@ func (s *Store) absorbCalls(h *Holding, c Change, next *uint64, end uint64) (cha
 		from, to := h.calls(first, last)
 		var slice []keyspace.Key
 		for i, r := range h.records[from:to] {
-			if r.form == Explicit || i == absorbedAtOnce {
-				last, slice = r.call, s.firstSlice(r)
-				break
+			if r.form != Explicit && i < absorbedAtOnce {
+				continue
 			}
+			last = r.call
+			if end, any := s.firstPackedSlice(r); any {
+				c.op, c.calls, slice = opAbsorbPacked, []uint64{h.packing.last}, []keyspace.Key{end}
+			} else {
+				slice = s.firstSlice(r)
+			}
+			break
 		}
 		if slice != nil {
 			c.form, c.first, c.last, c.keys = Explicit, last, last, slice
@@ -123,10 +129,16 @@ func (s *Store) absorbInto(h *Holding, ranges []listed, of *Change) (changed boo
 			continue
 		}
 		c, before := absorbingCut(r.mode, r.span, r.savepoint), h.tally.weight()
-		if c.by, c.calls, c.mayGoFrom = r, of.keys, cmp.Or(of.savepoint, r.call); s.cut(h, &c) {
+		c.by, c.mayGoFrom = r, cmp.Or(of.savepoint, r.call)
+		if of.op == opAbsorb {
+			c.calls = of.keys
+		} else if c.last = of.calls[0]; r.span.Contains(of.keys[0]) {
+			c.cover[0].ranges[0].Hi = of.keys[0]
+		}
+		if s.cut(h, &c) {
 			gain := before - h.tally.weight() + c.outlived
 			h.tally.absorbed += gain
-			s.replace(loss{record: r}, r.absorbed+gain)
+			s.replace(r, nil, keyList{}, r.absorbed+gain)
 			changed = true
 		}
 	}

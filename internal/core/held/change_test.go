@@ -57,7 +57,7 @@ func FuzzChangesCannotBreakAStore(f *testing.F) {
 
 func TestReadRefusesMalformedChanges(t *testing.T) {
 	for name, c := range map[string]Change{
-		"an unknown kind":           {op: opAbsorb + 1, mode: shared, keys: keysFrom(1, 1, 1)},
+		"an unknown kind":           {op: opPacked + 1, mode: shared, keys: keysFrom(1, 1, 1)},
 		"no mode":                   {keys: keysFrom(1, 1, 1)},
 		"no keys":                   {mode: shared},
 		"too many keys":             {mode: shared, keys: keysFrom(1, maxRecordKeys+1, 1)},

@@ -128,6 +128,9 @@ func (s *Store) Size(b *Branch) (bytes int64, entries int) {
 	bytes = branchBytes + extra.Branch
 	for _, h := range b.holdings {
 		bytes += holdingBytes + extra.Holding + tableBytes + extra.Table
+		if h.packing != nil {
+			bytes += h.packing.bytes
+		}
 		for _, records := range [][]*record{h.records, h.coarse} {
 			for _, r := range records {
 				bytes += r.cost()

@@ -63,7 +63,7 @@ func (c *cut) names(call uint64) bool {
 // takesAll reports whether c is sure to leave nothing of h.
 func (c *cut) takesAll(h *Holding) bool {
 	from, to := h.calls(c.first, c.last)
-	return c.whole == allModes || len(c.keys)+len(c.cover)+len(h.coarse) == 0 && to-from == len(h.records)
+	return c.whole == allModes || len(c.keys)+len(c.cover)+len(h.coarse) == 0 && to-from == len(h.records) && h.packing == nil
 }
 
 // A loss is what is taken from one record. If that is all of it, both lists are empty.
@@ -106,7 +106,7 @@ func splitAt(r *record, span keyspace.Range) (l loss, any bool) {
 	return l, from < to
 }
 
-// losses lists what c takes from h, but for whole modes.
+// losses lists what c takes from h, but for whole modes and packed keys.
 func (c *cut) losses(h *Holding) (losses []loss) {
 	if len(c.cover)+len(c.keys) == 0 {
 		from, to := h.calls(c.first, c.last)
@@ -149,7 +149,7 @@ func (c *cut) candidates(h *Holding, visit func(*record)) {
 	if len(c.keys) > 0 {
 		seen := map[*record]bool{}
 		h.meetKeys(c.keys, allModes, func(r *record, _ int) step {
-			if c.first <= r.call && r.call <= c.last && !seen[r] {
+			if c.first <= r.call && r.call <= c.last && !r.packed && !seen[r] {
 				seen[r] = true
 				visit(r)
 			}
@@ -187,6 +187,9 @@ func (s *Store) cut(h *Holding, c *cut) bool {
 		s.Refund(s.dropAll(h))
 		return any
 	}
+	if c.rollsBackPacks(h) {
+		return s.rollBackPacks(h, c)
+	}
 	losses := c.losses(h)
 	for _, l := range losses {
 		s.looks += l.record.looksToLose(l.record.keys.len() - len(l.rest))
@@ -196,10 +199,11 @@ func (s *Store) cut(h *Holding, c *cut) bool {
 		h.gainsFrom = h.changes
 	}
 	s.remove(h, losses)
+	lostPacked := h.packing != nil && s.cutPacks(h, c)
 	if c.whole != 0 {
 		s.Refund(s.dropModes(h, c.whole))
 	}
-	return len(losses) > 0 || c.whole != 0
+	return len(losses) > 0 || lostPacked || c.whole != 0
 }
 
 // remove carries out losses that have been counted.
@@ -209,7 +213,9 @@ func (s *Store) remove(h *Holding, losses []loss) {
 	for _, l := range losses {
 		r := l.record
 		if len(l.rest) > 0 {
-			s.replace(l, 0)
+			var rest keyList
+			rest.set(l.rest)
+			s.replace(r, l.gone, rest, 0)
 			continue
 		}
 		h.kill(r)

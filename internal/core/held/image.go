@@ -1,9 +1,11 @@
 package held
 
 import (
+	"math"
 	"slices"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -19,14 +21,30 @@ type holdingImage struct {
 	table   keyspace.Table
 	records []*record
 	folded  int64
+
+	floor uint64 // as in packing
+	marks []mark
+	packs []packImage
 }
 
-// Image copies a pointer for each record of b, and no keys.
+type packImage struct {
+	reader
+	mode keyspace.Mode
+}
+
+// Image copies a pointer for each record of b, and one for each few thousand packed keys.
 func (b *Branch) Image(now clock.Time) *Image {
 	m := &Image{taken: now}
 	for _, h := range b.holdings {
 		h.imaged = true
-		m.holdings = append(m.holdings, holdingImage{h.Table.ID, slices.Concat(h.coarse, h.records), h.tally.folded})
+		image := holdingImage{table: h.Table.ID, records: slices.Concat(h.coarse, h.records), folded: h.tally.folded}
+		if h.packing != nil {
+			image.floor, image.marks = h.packing.floor, slices.Clone(h.packing.marks)
+		}
+		for r := range h.eachPack {
+			image.packs = append(image.packs, packImage{reader{tree: r.tree().Clone(), left: r.span, last: math.MaxUint64}, r.mode})
+		}
+		m.holdings = append(m.holdings, image)
 	}
 	return m
 }
@@ -36,14 +54,23 @@ func (b *Branch) Image(now clock.Time) *Image {
 func (m *Image) Next() *Change {
 	for ; len(m.holdings) > 0; m.holdings = m.holdings[1:] {
 		h, c := &m.holdings[0], &m.change
+		for len(h.marks) == 0 && len(h.packs) > 0 && !h.packs[0].next(maxRecordKeys) {
+			h.packs = fifo.Delete(h.packs, 0)
+		}
 		switch {
+		case len(h.marks) > 0:
+			*c, h.marks = Change{op: opPacked, table: h.table, first: h.marks[0].call, age: max(m.taken.Sub(h.marks[0].since), 0)}, h.marks[1:]
+			return c
+		case len(h.packs) > 0:
+			*c = Change{op: opPacked, table: h.table, mode: h.packs[0].mode, keys: h.packs[0].keys, calls: h.packs[0].calls}
+			return c
 		case h.folded != 0:
 			*c, h.folded = Change{op: opWeigh, table: h.table, weight: h.folded, keys: c.keys[:0]}, 0
 			return c
 		case len(h.records) > 0:
 			r := h.records[0]
 			h.records[0], h.records = nil, h.records[1:]
-			*c = Change{op: opAdd, form: r.form, mode: r.mode, table: h.table, first: r.call, savepoint: r.savepoint, weight: r.absorbed, keys: r.keys.appendTo(c.keys[:0])}
+			*c = Change{op: opAdd, form: r.form, mode: r.mode, table: h.table, first: r.call, last: h.floor, savepoint: r.savepoint, weight: r.absorbed, keys: r.keys.appendTo(c.keys[:0])}
 			c.age = max(m.taken.Sub(r.since), 0)
 			if r.form != Keys {
 				c.keys = append(c.keys, r.span.Lo, r.span.Hi)

@@ -1,6 +1,7 @@
 package held
 
 import (
+	"math"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
@@ -34,6 +35,11 @@ func (h *Holding) Retained() int { return h.tally.retained(h.Table.ID) }
 
 // Coarsened reports whether h has a coarsened range.
 func (h *Holding) Coarsened() bool { return len(h.coarse) > 0 }
+
+// Packed reports whether h has packed keys.
+func (h *Holding) Packed() bool {
+	return h.packing != nil && h.packing.packs != [keyspace.NumModes]*record{}
+}
 
 // Ranges appends the lowest wire.ShownRanges of h in the writing modes.
 func (h *Holding) Ranges(buf []HeldRange) []HeldRange {
@@ -76,7 +82,7 @@ func (h *Holding) Holds(k keyspace.Key) bool {
 	return h.trees[ranged].overlap(&Claim{Keys: keys[:]}, allModes, 1) || !h.meetKeys(keys[:], allModes, func(*record, int) step { return stop })
 }
 
-// each visits the records of h in some modes.
+// each visits the records of h in some modes, but not its packs.
 func (h *Holding) each(modes modeSet, visit func(*record) bool) {
 	for _, list := range [...][]*record{h.coarse, h.records} {
 		for _, r := range list {
@@ -105,6 +111,13 @@ func (h *Holding) boundsIn(modes modeSet) (bounds keyspace.Range, any bool) {
 
 // Locks yields all that h has, however much that is. A key comes once for each record.
 func (h *Holding) Locks(yield func(Lock) bool) {
+	for r := range h.eachPack {
+		for k, call := range r.tree().Scan(r.span, 0, math.MaxUint64) {
+			if !yield(r.showing(call).lock(only(k))) {
+				return
+			}
+		}
+	}
 	h.each(allModes, func(r *record) bool {
 		for i := range r.keys.len() {
 			if !yield(r.lock(only(r.keys.at(i)))) {
@@ -125,7 +138,9 @@ func (h *Holding) Summary() Summary {
 	for i, n := range h.tally.keys {
 		d.Keys[i] = int(n)
 	}
-	d.Bytes = holdingBytes
+	if d.Bytes = holdingBytes; h.packing != nil {
+		d.Bytes += h.packing.bytes
+	}
 	for _, list := range [...][]*record{h.coarse, h.records} {
 		for i, n := 0, min(len(list), sampled); i < n; i++ {
 			d.Bytes += int64(list[i*len(list)/n].bytes) * int64(len(list)) / int64(n)
@@ -136,10 +151,15 @@ func (h *Holding) Summary() Summary {
 
 // Sample appends at most 32 exact keys from all over h, in no order and perhaps twice.
 func (h *Holding) Sample(buf []keyspace.Key) []keyspace.Key {
-	records := min(len(h.records), sampled)
+	start := len(buf)
+	for r := range h.eachPack {
+		buf = r.tree().Sample(buf, (sampled-len(buf)+start)/2)
+	}
+	left := sampled - len(buf) + start
+	records := min(len(h.records), left)
 	for i := range records {
 		keys := &h.records[i*len(h.records)/records].keys
-		for j, n := 0, min(keys.len(), sampled/records); j < n; j++ {
+		for j, n := 0, min(keys.len(), left/records); j < n; j++ {
 			buf = append(buf, keys.at(j*keys.len()/n))
 		}
 	}

@@ -38,7 +38,12 @@ func checkTree(t failer, n *node) []*record {
 
 func checkHolding(t failer, h *Holding) {
 	must(t, slices.IsSortedFunc(h.records, func(a, b *record) int { return cmp.Compare(a.call, b.call) }), "records are not by call")
-	inTrees, recorded := 0, 0
+	inTrees, recorded := 0, len(packedItems(h))
+	for r := range h.eachPack {
+		must(t, r.held() && r.span == r.tree().Bounds(), "a pack spans %v", r.span)
+		inTrees--
+	}
+	must(t, !slices.ContainsFunc(packedItems(h), func(i item) bool { return !h.mayHavePacked(i.call) }), "a packed key has a call after the last")
 	for place := range h.trees {
 		for _, root := range h.trees[place] {
 			inTrees += len(checkTree(t, root))
@@ -61,6 +66,9 @@ func checkHolding(t failer, h *Holding) {
 
 func checkGains(t failer, h *Holding) {
 	var all gain
+	if h.packing != nil {
+		all = h.packing.count()
+	}
 	for _, r := range h.records {
 		if r.added < h.gainsFrom {
 			return
@@ -85,7 +93,9 @@ func checkStore(t failer, s *Store, branches []*Branch, charged int64) {
 		entries, weight := 0, int64(0)
 		for _, h := range b.Holdings() {
 			checkHolding(t, h)
-			h.each(allModes, note)
+			if h.each(allModes, note); h.packing != nil {
+				bytes += h.packing.bytes
+			}
 			entries, weight = entries+h.Entries(), weight+h.tally.weight()
 		}
 		must(t, entries == b.entries && weight == b.Weight() && (weight == 0) == (entries == 0), "a branch has %d entries and weighs %d", entries, weight)

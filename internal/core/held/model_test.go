@@ -93,7 +93,7 @@ func (m *model) newStore() *Store {
 		Memory: NewMemory(1 << 30), Limits: func(keyspace.Table) Limits { return m.limits },
 		Seed: rapid.Uint64().Draw(m.t, "seed"), Slice: pick(m, 1, 20, 0),
 	})
-	s.sizes = sizes{run: pick(m, 1, 3, 64), record: pick(m, 2, 5, maxRecordKeys), staged: pick(m, 2, 100), looks: pick(m, mostLooks, 1, 40)}
+	s.sizes = sizes{run: pick(m, 1, 3, 64), record: pick(m, 2, 5, maxRecordKeys), staged: pick(m, 2, 100), looks: pick(m, mostLooks, 1, 40, 400), pack: pick(m, 1, 1, 4, 1000, defaultPackAbove)}
 	return s
 }
 
@@ -310,9 +310,15 @@ func (m *model) checkLocks(locks []Lock, theirs naive, need []item) {
 		must(m.t, theirs.has(func(i item) bool { return is(i, l) && i.span == l.Keys }), "%+v is not in the way", l)
 	}
 	for _, i := range theirs.items {
-		must(m.t, slices.ContainsFunc(locks, func(l Lock) bool { return is(i, l) }), "%v is missing from %v", i, locks)
+		inRange := slices.ContainsFunc(need, func(n item) bool { return n.form != Keys && n.conflicts(i) })
+		standsForIt := func(l Lock) bool { // a range meets only the first key of a pack
+			return is(i, l) || inRange && l.Mode == i.mode && isPacked(l.Holding, i) && isPacked(l.Holding, item{mode: l.Mode, span: l.Keys, call: l.Call})
+		}
+		must(m.t, slices.ContainsFunc(locks, standsForIt), "%v is missing from %v", i, locks)
 	}
 }
+
+func isPacked(h *Holding, i item) bool { return slices.Contains(packedItems(h), i) }
 
 func (m *model) withdraw(x *modelTxn, first, last uint64) {
 	x.waiting = slices.DeleteFunc(x.waiting, func(c *modelCall) bool {

@@ -3,6 +3,7 @@ package held
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"rowlock/internal/core/keyspace"
@@ -227,6 +228,7 @@ func describe(h *Holding) (n naive) {
 	if h == nil {
 		return n
 	}
+	n.items = packedItems(h)
 	h.each(allModes, func(r *record) bool {
 		if r.form != Keys {
 			n.items = append(n.items, item{r.form, r.mode, r.span, r.call, r.savepoint, r.absorbed})
@@ -237,6 +239,15 @@ func describe(h *Holding) (n naive) {
 		return true
 	})
 	return naive{sorted(n.items), h.tally.folded}
+}
+
+func packedItems(h *Holding) (items []item) {
+	for r := range h.eachPack {
+		for k, call := range r.tree().Scan(keyspace.AllKeys, 0, math.MaxUint64) {
+			items = append(items, item{mode: r.mode, span: only(k), call: call})
+		}
+	}
+	return items
 }
 
 func (n naive) equal(o naive) bool {

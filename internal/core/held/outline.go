@@ -5,15 +5,32 @@ import (
 	"sort"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/packed"
 )
 
 // An outline collects what a replacement must cover. For a single range the bounds are enough.
 type outline struct {
 	spans []keyspace.Range
-	lists []*keyList
+	lists []sortedKeys
 	keys  int // in those
 	most  int // ranges
 	mode  keyspace.Mode
+}
+
+// sortedKeys is a keyList, or a packedList.
+type sortedKeys interface {
+	len() int
+	at(i int) keyspace.Key
+	seek(from int, k keyspace.Key) int
+}
+
+type packedList struct{ *packed.List }
+
+func (l packedList) len() int              { return l.Len() }
+func (l packedList) at(i int) keyspace.Key { return l.At(i) }
+
+func (l packedList) seek(from int, k keyspace.Key) int {
+	return from + sort.Search(l.Len()-from, func(i int) bool { return !l.At(from + i).Less(k) })
 }
 
 func (o *outline) add(r keyspace.Range) {
@@ -24,7 +41,7 @@ func (o *outline) add(r keyspace.Range) {
 	}
 }
 
-func (o *outline) addKeys(keys *keyList) {
+func (o *outline) addKeys(keys sortedKeys) {
 	switch n := keys.len(); {
 	case n == 0:
 	case o.most == 1:
@@ -38,6 +55,11 @@ func (o *outline) addHolding(h *Holding) {
 	if bounds, any := h.boundsIn(setOf(o.mode)); any && o.most == 1 && h.dead[o.mode.Index()] == 0 {
 		o.add(bounds)
 		return
+	}
+	if r := h.pack(o.mode.Index()); r != nil && o.most == 1 {
+		o.add(r.span)
+	} else if r != nil {
+		o.addKeys(packedList{r.tree().List()})
 	}
 	h.each(setOf(o.mode), func(r *record) bool {
 		if r.form == Keys {

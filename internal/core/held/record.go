@@ -1,6 +1,7 @@
 package held
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -19,6 +20,7 @@ type record struct {
 	doubled bool // its holding may have another record of one of its keys
 	place   place
 	piled   bool // it is a run only until Work has hashed it
+	packed  bool // it is a pack, and has no list of keys: see packing.go
 
 	returned bool // its call is known to have, though the floor has yet to pass it: see pending.go
 
@@ -66,6 +68,42 @@ func (r *record) held() bool { return !r.dead && r.current() }
 
 // current reports whether r is in its holding's trees, dead or not.
 func (r *record) current() bool { return r.era == r.holding.eras[r.mode.Index()] }
+
+// common yields the positions of those of the ascending keys that r has too.
+func (r *record) common(keys []keyspace.Key, yield func(int) bool) bool {
+	if !r.packed {
+		for i := range r.keys.common(keys) {
+			if !yield(i) {
+				return false
+			}
+		}
+		return true
+	}
+	from, to := within(keys, r.span)
+	for i, call := range r.tree().Find(keys[from:to]) {
+		if r.showing(call); !yield(from + i) {
+			return false
+		}
+	}
+	return true
+}
+
+// firstIn returns the lowest key of r in span, if its call is not before first.
+func (r *record) firstIn(span keyspace.Range, first uint64) (k keyspace.Key, found bool) {
+	if !r.packed {
+		k, found = r.keys.firstIn(span)
+		return k, found && r.call >= first
+	}
+	return r.firstPackedIn(span, first)
+}
+
+func (r *record) firstPackedIn(span keyspace.Range, first uint64) (k keyspace.Key, found bool) {
+	for k, call := range r.tree().Scan(span, first, math.MaxUint64) {
+		r.showing(call)
+		return k, true
+	}
+	return k, false
+}
 
 // newRecord returns an indexed record for h, of the keys or the range in c. It is in no list and no tally.
 func (s *Store) newRecord(h *Holding, c *Change, now clock.Time) *record {
@@ -194,6 +232,9 @@ func (s *Store) dropModes(h *Holding, modes modeSet) (bytes int64) {
 
 // dropAll empties h in a time that does not grow with it. It returns the bytes that it has freed so far.
 func (s *Store) dropAll(h *Holding) (bytes int64) {
+	if h.packing != nil {
+		s.endPacking(h)
+	}
 	s.endEras(h, allModes)
 	h.tally = tally{}
 	if t := h.Table; h.log != 0 {
@@ -231,19 +272,18 @@ func (h *Holding) position(r *record) int {
 	return from + slices.Index(h.records[from:to], r)
 }
 
-// replace puts a record with fewer keys, or a range with another weight, in the place of the one that l is of.
+// replace puts a record with only the rest of its keys, or a range with another weight, in the place of r.
 // That takes over its id and its kind of index. So the keys that stay are not hashed again, and never pile up as runs.
-func (s *Store) replace(l loss, absorbed int64) {
-	r, h := l.record, l.record.holding
+func (s *Store) replace(r *record, gone []keyspace.Key, rest keyList, absorbed int64) {
+	h := r.holding
 	r.leaveTrees()
 	fresh := new(*r)
 	r.dead, r.own, fresh.absorbed = true, node{}, absorbed
 	if r.form == Keys {
-		fresh.span, fresh.keys = boundsOf(l.rest), keyList{}
-		fresh.keys.set(l.rest)
+		fresh.span, fresh.keys = keyspace.Range{Lo: rest.at(0), Hi: rest.at(rest.len() - 1)}, rest
 	}
-	for i := 0; r.place == hashed && i < len(l.gone); i++ {
-		s.points.removeHash(r, r.table.hash(l.gone[i]))
+	for i := 0; r.place == hashed && i < len(gone); i++ {
+		s.points.removeHash(r, r.table.hash(gone[i]))
 	}
 	if r.piled {
 		s.unhashed = append(s.unhashed, fresh)

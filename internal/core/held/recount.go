@@ -11,18 +11,26 @@ import (
 // The gains of a holding add up to its count, and the last calls take theirs with them.
 type gain [keyspace.NumModes]int32
 
-// firsts has the earliest record of one key in each mode, or nil. No other record gains anything by that key.
-type firsts [keyspace.NumModes]*record
+// A mention is a record of one key, or with a nil record none. It keeps the call, which a pack shows only until its next search.
+type mention struct {
+	*record
+	call uint64
+}
 
-// precedes orders the records of one holding.
-func (r *record) precedes(o *record) bool {
+func (r *record) mention() mention { return mention{r, r.call} }
+
+// firsts has the earliest mention of one key in each mode. No other record gains anything by that key.
+type firsts [keyspace.NumModes]mention
+
+// precedes orders the mentions in one holding.
+func (r mention) precedes(o mention) bool {
 	return r.call < o.call || r.call == o.call && r.added < o.added
 }
 
 // strongest returns the mode in which the key counts by the records that precede end, or with nil by all.
-func (f *firsts) strongest(end *record) (mode keyspace.Mode) {
+func (f *firsts) strongest(end *mention) (mode keyspace.Mode) {
 	for _, r := range f {
-		if r != nil && (end == nil || r.precedes(end)) {
+		if r.record != nil && (end == nil || r.precedes(*end)) {
 			mode = stronger(mode, r.mode)
 		}
 	}
@@ -32,10 +40,10 @@ func (f *firsts) strongest(end *record) (mode keyspace.Mode) {
 // credit adds the key to the gains of its records n times.
 func (f *firsts) credit(n int32) {
 	for _, r := range f {
-		if r == nil {
+		if r.record == nil {
 			continue
 		}
-		had := f.strongest(r)
+		had := f.strongest(&r)
 		if r.gain[stronger(had, r.mode).Index()] += n; had != 0 {
 			r.gain[had.Index()] -= n
 		}
@@ -50,9 +58,9 @@ func (h *Holding) findFirsts(buf []firsts, keys []keyspace.Key, counts func(r *r
 			return next
 		}
 		switch first := &buf[at][r.mode.Index()]; {
-		case *first == nil || r.precedes(*first):
-			*first = r
-		case r.call > (*first).call:
+		case first.record == nil || r.mention().precedes(*first):
+			*first = r.mention()
+		case r.call > first.call:
 			return nextMode
 		}
 		return next
@@ -65,9 +73,9 @@ func everyRecord(*record, int) bool { return true }
 // shareGains is for a new record, some of whose keys a later call has been granted already.
 func (r *record) shareGains(keys []keyspace.Key) {
 	for _, f := range r.holding.findFirsts(nil, keys, func(o *record, _ int) bool { return o != r }) {
-		if first := &f[r.mode.Index()]; *first == nil || r.precedes(*first) {
+		if first := &f[r.mode.Index()]; first.record == nil || r.mention().precedes(*first) {
 			f.credit(-1)
-			*first = r
+			*first = r.mention()
 			f.credit(1)
 		}
 	}
@@ -78,7 +86,7 @@ func (r *record) shareGains(keys []keyspace.Key) {
 func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
 	t := h.tally
 	_, end := h.calls(c.first, c.last)
-	takesLastCalls := len(c.cover)+len(c.keys) == 0 && end == len(h.records)
+	takesLastCalls := len(c.cover)+len(c.keys) == 0 && end == len(h.records) && !h.mayHavePacked(c.first)
 	byGains := takesLastCalls && !slices.ContainsFunc(losses, func(l loss) bool { return l.record.added < h.gainsFrom })
 	var doubles [keyspace.NumModes]int // the keys in losses that may have other records
 	for _, l := range losses {
@@ -105,12 +113,16 @@ func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
 		return true
 	})
 	for i, mode := range keyspace.Modes {
+		pack := h.pack(i)
+		if pack != nil && !c.whole.has(i) {
+			s.uncountPacked(&t, c, pack)
+		}
 		switch {
 		case c.whole.has(i):
 			t.count(mode, -int(t.keys[i]))
 			t.recorded[i] = 0
 		case doubles[i] == 0:
-		case c.coarsens && int(h.tally.recorded[i]) < 2*doubles[i]:
+		case c.coarsens && pack == nil && int(h.tally.recorded[i]) < 2*doubles[i]:
 			t.count(mode, s.countLeft(h, c, mode)-int(t.keys[i]))
 		default:
 			s.uncountDoubles(&t, c, mode, losses)
@@ -132,7 +144,7 @@ func (s *Store) countLeft(h *Holding, c *cut, mode keyspace.Mode) (n int) {
 		}
 		all = h.findFirsts(all, s.keys, everyRecord)
 		for i := range all {
-			if all[i][mode.Index()] != r || all[i].strongest(nil) != mode {
+			if all[i][mode.Index()].record != r || all[i].strongest(nil) != mode {
 				n--
 			}
 		}
@@ -179,8 +191,8 @@ func (s *Store) uncountDoubles(t *tally, c *cut, mode keyspace.Mode, losses []lo
 // strongestTaken returns the strongest of the first records of k from which c takes it, or nil.
 func (c *cut) strongestTaken(f *firsts, k keyspace.Key) *record {
 	for _, mode := range strongestFirst {
-		if r := f[mode.Index()]; r != nil && c.takes(r, only(k)) {
-			return r
+		if r := f[mode.Index()]; r.record != nil && c.takes(r.showing(r.call), only(k)) {
+			return r.record
 		}
 	}
 	return nil

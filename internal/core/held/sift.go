@@ -9,7 +9,7 @@ import (
 // sift sets what p adds for a, and adds that to its tally. With a cut, it does so as if h had lost that, and had the cover.
 // It returns how many keys of a lie in a coarsened range of h.
 func (s *Store) sift(h *Holding, a *Ask, p *Plan, taken *cut) (inRanges int64) {
-	p.adds, p.folded = emptied(p.adds), emptied(p.folded)
+	p.adds, p.folded, p.fresh = emptied(p.adds), emptied(p.folded), taken == nil
 	for _, mode := range strongestFirst {
 		for i := range a.Claims {
 			switch c := &a.Claims[i]; {
@@ -35,6 +35,7 @@ func (s *Store) siftKeys(h *Holding, a *Ask, c *Claim, p *Plan, taken *cut) (inR
 	}
 	if has := s.possessions(h, c, a, p.adds, taken); has != nil {
 		start := len(p.keys)
+		p.fresh = false
 		for i, key := range has {
 			switch key.hold {
 			case loosely:

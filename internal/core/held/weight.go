@@ -20,8 +20,8 @@ func (s *Store) absorbedBesideExclusive(h *Holding, a *Ask, p *Plan) (n int64) {
 		s.keys = slices.DeleteFunc(keys.appendTo(s.keys[:0]), func(k keyspace.Key) bool { return !p.cover.absorbs(p.cover[0].mode, only(k)) })
 		all = h.findFirsts(all, s.keys, everyRecord)
 		for i, f := range all {
-			hasWeaker := slices.ContainsFunc(f[:], func(o *record) bool { return o != nil && o.mode != x })
-			if f[x.Index()] == of && (hasWeaker || mayFail && a.namesBelow(x, s.keys[i])) {
+			hasWeaker := slices.ContainsFunc(f[:], func(o mention) bool { return o.record != nil && o.mode != x })
+			if f[x.Index()].record == of && (hasWeaker || mayFail && a.namesBelow(x, s.keys[i])) {
 				n++
 			}
 		}
@@ -32,6 +32,12 @@ func (s *Store) absorbedBesideExclusive(h *Holding, a *Ask, p *Plan) (n int64) {
 		}
 		return true
 	})
+	if r := h.pack(x.Index()); r != nil && r.doubled {
+		inside := absorbingCut(x, p.cover.bounds(), 0)
+		for keys := range inside.packedLosses(r) {
+			count(&keyList{keys: keys}, r, false)
+		}
+	}
 	for _, c := range p.adds {
 		if c.Mode == x {
 			count(&keyList{keys: c.Keys}, nil, false)
@@ -50,6 +56,6 @@ func (a *Ask) namesBelow(mode keyspace.Mode, k keyspace.Key) bool {
 
 // mayAllGo reports whether a key has records, all of which the explicit range of c cannot absorb, and may outlast.
 func (f *firsts) mayAllGo(c *cut) bool {
-	stays := func(o *record) bool { return o != nil && (o.call < c.mayGoFrom || c.by.mode.Covers(o.mode)) }
+	stays := func(o mention) bool { return o.record != nil && (o.call < c.mayGoFrom || c.by.mode.Covers(o.mode)) }
 	return *f != firsts{} && !slices.ContainsFunc(f[:], stays)
 }

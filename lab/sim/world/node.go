@@ -56,7 +56,7 @@ func (w *World) startNode(machine int) {
 	n.memory = held.NewMemory(w.Memory)
 	n.Owner = owner.New(owner.Config{
 		Cluster: "sim", Shards: w.Shards, Memory: n.memory, Seed: w.Rand.Uint64(),
-		Slice: w.Slice, IdleLimit: w.IdleLimit, MarkKept: w.MarkKept, Bounds: w.Bounds, Between: n.between, Stir: n.stir, Send: n.sendBatch,
+		Slice: w.Slice, PackAbove: w.PackAbove, IdleLimit: w.IdleLimit, MarkKept: w.MarkKept, Bounds: w.Bounds, Between: n.between, Stir: n.stir, Send: n.sendBatch,
 	})
 	n.readSettings()
 	w.Nodes[machine], w.started = n, append(w.started, n)

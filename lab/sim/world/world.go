@@ -37,6 +37,7 @@ type Config struct {
 	MostCredit      int           // unless 0, the most bytes of credit that a client gets from one owner
 	Aliases         bool          // clients know nodes by other addresses than the routes give
 	Slice           int           // as in the Config of owners, holders and searchers
+	PackAbove       int           // as in held.Config
 	Bounds          locktable.Bounds
 	Trace           io.Writer // nil for none
 

@@ -1,0 +1,148 @@
+package held
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/packed"
+)
+
+// A reader goes through the keys of a packed tree in a range, whose calls are from first to last. The tree may change between two batches.
+type reader struct {
+	tree        *packed.Tree
+	left        keyspace.Range
+	first, last uint64
+	done        bool
+
+	keys  []keyspace.Key // the batch
+	calls []uint64
+}
+
+// next reads a batch of at most so many keys, and no more than a record takes. It reports whether there are any.
+func (rd *reader) next(most int) bool {
+	if rd.keys, rd.calls = rd.keys[:0], rd.calls[:0]; rd.done {
+		return false
+	}
+	bytes := 0
+	for k, call := range rd.tree.Scan(rd.left, rd.first, rd.last) {
+		if bytes += k.Len(); len(rd.keys) == most || bytes > maxRecordTails {
+			rd.left.Lo = k
+			return true
+		}
+		rd.keys, rd.calls = append(rd.keys, k), append(rd.calls, call)
+	}
+	rd.done = true
+	return len(rd.keys) > 0
+}
+
+// packedLosses yields the keys that c takes from the pack r, with their calls, in batches. The pack may lose each batch as it comes.
+func (c *cut) packedLosses(r *record) iter.Seq2[[]keyspace.Key, []uint64] {
+	return func(yield func([]keyspace.Key, []uint64) bool) {
+		rd := reader{tree: r.tree(), left: r.span, first: c.first, last: c.last}
+		if len(c.calls) > 0 {
+			rd.first = max(c.first, head(c.calls[0]))
+		}
+		if len(c.cover) > 0 {
+			rd.left = c.cover.bounds()
+		}
+		if !r.holding.mayHavePacked(rd.first) || len(c.cover) > 0 && !c.cover.modes().has(r.mode.Index()) {
+			return
+		}
+		for i, call := range rd.tree.Find(c.keys) {
+			rd.keys, rd.calls = append(rd.keys, c.keys[i]), append(rd.calls, call)
+		}
+		for rd.done = len(c.keys) > 0; len(rd.keys) > 0 || rd.next(r.holding.store.sizes.record); rd.keys = rd.keys[:0] {
+			n := 0
+			for i, k := range rd.keys {
+				if r.call = rd.calls[i]; c.takes(r, only(k)) {
+					rd.keys[n], rd.calls[n], n = k, rd.calls[i], n+1
+				}
+			}
+			if n > 0 && !yield(rd.keys[:n], rd.calls[:n]) {
+				return
+			}
+		}
+	}
+}
+
+// uncountPacked takes off t what c takes from the pack r.
+func (s *Store) uncountPacked(t *tally, c *cut, r *record) {
+	for keys := range c.packedLosses(r) {
+		if r.doubled {
+			t.recorded[r.mode.Index()] -= int32(len(keys))
+			s.uncountDoubles(t, c, r.mode, []loss{{record: r, gone: keys}})
+		} else {
+			t.addKeys(r.mode, -len(keys))
+		}
+	}
+}
+
+// cutPacks carries out c on the packs of h, once that has been counted. It reports whether they have lost anything.
+func (s *Store) cutPacks(h *Holding, c *cut) (any bool) {
+	for r := range h.eachPack { // the weakest first, as Set.Clear needs
+		if c.whole.has(r.mode.Index()) {
+			h.packing.set.Clear(r.mode)
+			any = true
+			continue
+		}
+		for keys, calls := range c.packedLosses(r) {
+			h.packing.set.Delete(r.mode, keys, calls)
+			s.looks, any = s.looks+looksPerPackedKey*len(keys), true
+		}
+	}
+	if any {
+		s.notePackedLoss(h)
+	}
+	return any
+}
+
+// rollsBackPacks reports whether c takes the last calls of h, back to a packed one, and so leaves only ranges and packed keys.
+func (c *cut) rollsBackPacks(h *Holding) bool {
+	if len(c.keys)+len(c.cover) > 0 || !h.mayHavePacked(c.first) || c.last < h.packing.last {
+		return false
+	}
+	from, to := h.calls(c.first, c.last)
+	return to == len(h.records) && !slices.ContainsFunc(h.records[:from], func(r *record) bool { return r.form == Keys })
+}
+
+// rollBackPacks looks at no key, since the set counts what is left. It reports whether h has lost anything.
+func (s *Store) rollBackPacks(h *Holding, c *cut) bool {
+	p, had, losses := h.packing, h.tally, c.losses(h)
+	for _, l := range losses {
+		if l.record.form != Keys {
+			h.tally.dropRange(l.record)
+		}
+	}
+	s.remove(h, losses)
+	p.last = max(c.first, 1) - 1
+	p.set.Rollback(p.last)
+	for n := len(p.marks); n > 1 && p.marks[n-1].call > p.last; n-- {
+		p.marks = p.marks[:n-1]
+	}
+	for i, mode := range keyspace.Modes {
+		entries, keys := p.set.Count(mode)
+		h.tally.count(mode, keys-int(had.keys[i]))
+		h.tally.recorded[i] = int32(entries)
+	}
+	s.notePackedLoss(h)
+	return h.tally != had
+}
+
+// looksPerPackedKey lets a request absorb 2,048 of them, which takes about a millisecond.
+const looksPerPackedKey = 128
+
+// firstPackedSlice reports whether r is a range with more packed keys to absorb than one request has looks for. It then returns where to stop.
+func (s *Store) firstPackedSlice(r *record) (end keyspace.Key, any bool) {
+	for o := range r.holding.eachPack {
+		if r.form != Explicit || !r.mode.Covers(o.mode) {
+			continue
+		}
+		rd := reader{tree: o.tree(), left: r.span, first: r.savepoint, last: math.MaxUint64}
+		if rd.next(max(s.sizes.looks/looksPerPackedKey, 1)); !rd.done && (!any || rd.keys[len(rd.keys)-1].Less(end)) {
+			end, any = rd.keys[len(rd.keys)-1], true
+		}
+	}
+	return end, any
+}

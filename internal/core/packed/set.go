@@ -1,0 +1,147 @@
+// Package packed keeps millions of one transaction's keys in little more than the bytes in which they differ.
+//
+// A [Set] has a [Tree] for each mode. An entry of a tree is a key, and the number of the call that took it.
+//
+//	tree    the lowest key of each group
+//	group   the lowest key of each of some 32 leaves, and a Bloom filter of all their keys
+//	leaf    up to 128 entries of one width, without the bytes that they share
+//
+// # Rules
+//
+//  1. A rollback looks at no key. It lowers the highest call of each leaf, and the entries above that are dead.
+//  2. The counts are exact at once all the same, because ledgers have them for each call.
+//  3. What can wait is left to [Set.Tidy]: to sweep out dead entries, and to rebuild a group that has grown or shrunk.
+//  4. A clone shares groups and leaves with its tree, which copies each before it first changes it.
+//
+// journal/packed-holdings.md has the floor, and the designs that lost.
+package packed
+
+import (
+	"cmp"
+	"unsafe"
+
+	"rowlock/internal/core/keyspace"
+)
+
+// LeafKeys is the most keys that a leaf can have, and the best number.
+const LeafKeys = 128
+
+// A Set is keys in all modes. A key can be in several, and counts in the one with the highest Index.
+type Set struct {
+	trees   [keyspace.NumModes]Tree
+	entries [keyspace.NumModes]ledger
+	// outranked has the entries whose key is also in a stronger mode, each under the call from which both are there.
+	outranked [keyspace.NumModes]ledger
+}
+
+// NewSet returns an empty set whose leaves have up to leafKeys, which must be from 2 to LeafKeys.
+func NewSet(leafKeys int, seed uint64) *Set {
+	s := new(Set)
+	for m := range s.trees {
+		s.trees[m] = Tree{leafKeys: leafKeys, seed: seed}
+	}
+	return s
+}
+
+// In returns the tree of a mode.
+func (s *Set) In(mode keyspace.Mode) *Tree { return &s.trees[mode.Index()] }
+
+// Count returns the entries in a mode, and how many keys count there.
+func (s *Set) Count(mode keyspace.Mode) (entries, keys int) {
+	m := mode.Index()
+	return s.entries[m].total, s.entries[m].total - s.outranked[m].total
+}
+
+// Bytes returns what s takes on the heap.
+func (s *Set) Bytes() int64 {
+	bytes := int(unsafe.Sizeof(*s))
+	for m := range s.trees {
+		bytes += s.trees[m].bytes + s.entries[m].bytes + s.outranked[m].bytes
+	}
+	return int64(bytes)
+}
+
+// Insert adds ascending keys that s lacks in the mode, each with its call. It reports whether s has any of them in another mode.
+func (s *Set) Insert(mode keyspace.Mode, keys []keyspace.Key, calls []uint64) (doubled bool) {
+	s.In(mode).insert(keys, calls)
+	return s.count(mode.Index(), keys, calls, 1)
+}
+
+// Delete is the inverse of Insert.
+func (s *Set) Delete(mode keyspace.Mode, keys []keyspace.Key, calls []uint64) {
+	s.In(mode).delete(keys)
+	s.count(mode.Index(), keys, calls, -1)
+}
+
+// A takers has one more than the call that took a key in each mode, or 0.
+type takers [keyspace.NumModes]uint64
+
+// count adds entries of the mode with Index m to the ledgers, n times.
+func (s *Set) count(m int, keys []keyspace.Key, calls []uint64, n int) (doubled bool) {
+	for from, to := 0, 1; from < len(calls); to++ {
+		if to == len(calls) || calls[to] != calls[from] {
+			s.entries[m].add(calls[from], n*(to-from))
+			from = to
+		}
+	}
+	var others []takers
+	for o := range s.trees {
+		if o == m {
+			continue
+		}
+		for i, call := range s.trees[o].Find(keys) {
+			if others == nil {
+				others = make([]takers, len(keys))
+			}
+			others[i][o] = call + 1
+		}
+	}
+	for i, without := range others {
+		with := without
+		with[m] = calls[i] + 1
+		if n < 0 {
+			with, without = without, with
+		}
+		s.outrank(with, 1)
+		s.outrank(without, -1)
+	}
+	return others != nil
+}
+
+func (s *Set) outrank(key takers, n int) {
+	var stronger uint64 // the first taker in a mode above m
+	for m := len(key) - 1; m >= 0; m-- {
+		if key[m] == 0 {
+			continue
+		}
+		if stronger != 0 {
+			s.outranked[m].add(max(key[m], stronger)-1, n)
+		}
+		stronger = min(cmp.Or(stronger, key[m]), key[m])
+	}
+}
+
+// Rollback deletes the entries of the calls after last.
+func (s *Set) Rollback(last uint64) {
+	for m := range s.trees {
+		s.trees[m].rollback(last)
+		s.entries[m].rollback(last)
+		s.outranked[m].rollback(last)
+	}
+}
+
+// Clear deletes all entries in a mode. Their keys must be in no weaker mode, unless that is cleared too.
+func (s *Set) Clear(mode keyspace.Mode) {
+	m := mode.Index()
+	s.trees[m], s.entries[m], s.outranked[m] = Tree{leafKeys: s.trees[m].leafKeys, seed: s.trees[m].seed}, ledger{}, ledger{}
+}
+
+// Tidy does one piece of what has been put off, and reports whether there was any. A piece is at most some thousands of keys.
+func (s *Set) Tidy() bool {
+	for m := range s.trees {
+		if s.trees[m].tidy() {
+			return true
+		}
+	}
+	return false
+}
