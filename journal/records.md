@@ -4,7 +4,7 @@
 - **Options.** One ordered tree; a Go map of objects; a pointer-free hash table that doubles; or one that splits in segments, with sorted runs for large calls and logs for ranges.
 - **Choice.** The last, in package `held`. A record is what one call added, and is never changed. A branch changes only by a `Change`, of which there are five kinds.
 - **Deciding number.** A transaction of 1 to 30 keys costs 1.0 to 1.1 µs and allocates nothing. The prototype took 1.4 µs with a hash table, 4.0 with a Go map and 6.9 with a B-tree. Among 4M hashed keys the longest step is 1 to 4 ms, where the prototype stalled for 82.
-- **Status.** It stands, and replaces the structures of [exact-keys](exact-keys.md). Some steps still grow with a raised budget: see "What is still long".
+- **Status.** It stands, and replaces the structures of [exact-keys](exact-keys.md). Large holdings are now [packed](packed-holdings.md). Some steps still grow with a raised budget: see "What is still long".
 
 *The code of what lost.* The tree and the map were measured in a prototype that has no commit. The variants below are one-line changes, and their first forms are in the commit "Keep who holds what in a shard".
 

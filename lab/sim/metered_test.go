@@ -76,7 +76,9 @@ func instrument(t *testing.T, source string) string {
 	for n := range ast.Preorder(file) {
 		switch n := n.(type) {
 		case *ast.FuncDecl:
-			count(n.Body)
+			if file.Name.Name != "packed" { // a key there takes dozens of calls that the compiler inlines, of about a nanosecond each
+				count(n.Body)
+			}
 		case *ast.FuncLit:
 			count(n.Body)
 		case *ast.ForStmt:

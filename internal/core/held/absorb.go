@@ -26,7 +26,7 @@ func (s *Store) absorbCalls(h *Holding, c Change, next *uint64, end uint64) (cha
 			}
 			last = r.call
 			if end, any := s.firstPackedSlice(r); any {
-				c.op, c.calls, slice = opAbsorbPacked, []uint64{h.packing.last}, []keyspace.Key{end}
+				c.op, slice = opAbsorbPacked, []keyspace.Key{end, keyspace.Word(h.packing.last)}
 			} else {
 				slice = s.firstSlice(r)
 			}
@@ -132,13 +132,13 @@ func (s *Store) absorbInto(h *Holding, ranges []listed, of *Change) (changed boo
 		c.by, c.mayGoFrom = r, cmp.Or(of.savepoint, r.call)
 		if of.op == opAbsorb {
 			c.calls = of.keys
-		} else if c.last = of.calls[0]; r.span.Contains(of.keys[0]) {
+		} else if c.last = head(of.keys[1]); r.span.Contains(of.keys[0]) {
 			c.cover[0].ranges[0].Hi = of.keys[0]
 		}
 		if s.cut(h, &c) {
 			gain := before - h.tally.weight() + c.outlived
 			h.tally.absorbed += gain
-			s.replace(r, nil, keyList{}, r.absorbed+gain)
+			s.replace(loss{record: r}, r.absorbed+gain)
 			changed = true
 		}
 	}

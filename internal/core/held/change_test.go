@@ -12,11 +12,18 @@ import (
 func history() (changes [][]byte) {
 	r := newRig(plenty, Limits{Budget: 8, KeepGaps: true})
 	r.config.Changed = func(_ *Branch, c *Change) { changes = append(changes, c.Append(nil)) }
+	r.sizes.pack = 1
 	b := r.Begin()
 	b.Mirrored = true
 	r.lock(b, shared, keysFrom(0, 4, 3)...)
 	r.lock(b, exclusive, key(3), longKeys(0, 1, 10)[0])
 	r.Undo(b.Holding(testTable), 2, math.MaxUint64, longKeys(0, 1, 10))
+	for image, c := b.Image(1), new(Change); c != nil; {
+		if c = image.Next(); c != nil {
+			c.table++
+			changes = append(changes, c.Append(nil))
+		}
+	}
 	r.lockRange(b, shared, 0, 6)
 	r.lock(b, exclusive, keysFrom(100, 9, 5)...)
 	r.lock(b, exclusive, key(100))
@@ -32,7 +39,7 @@ func FuzzChangesCannotBreakAStore(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		r := newRig(1<<20, Limits{Budget: 8})
-		r.sizes.run, r.config.Slice = 3, 1
+		r.sizes.run, r.sizes.pack, r.config.Slice = 3, 2, 1
 		b := r.Begin()
 		for len(stream) > 0 {
 			end := min(1+int(stream[0]), len(stream))
@@ -66,6 +73,8 @@ func TestReadRefusesMalformedChanges(t *testing.T) {
 		"half a range":              {op: opCoarsen, form: Coarsened, mode: exclusive, keys: keysFrom(1, 3, 1)},
 		"overlapping ranges":        {op: opCoarsen, form: Coarsened, mode: exclusive, keys: keysFrom(1, 4, 0)},
 		"a coarsened sharing range": {op: opCoarsen, form: Coarsened, mode: shared, keys: keysFrom(1, 2, 1)},
+		"half a slice of a pack":    {op: opAbsorbPacked, keys: keysFrom(1, 1, 1)},
+		"a pack in no mode":         {op: opPacked, piece: []byte{0, 1}},
 		"a negative weight":         {op: opWeigh, weight: -1},
 	} {
 		must(t, new(Change).Read(c.Append(nil)) != nil, "a change with %s is read", name)

@@ -213,9 +213,7 @@ func (s *Store) remove(h *Holding, losses []loss) {
 	for _, l := range losses {
 		r := l.record
 		if len(l.rest) > 0 {
-			var rest keyList
-			rest.set(l.rest)
-			s.replace(r, l.gone, rest, 0)
+			s.replace(l, 0)
 			continue
 		}
 		h.kill(r)

@@ -1,12 +1,11 @@
 package held
 
 import (
-	"math"
 	"slices"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/packed"
 )
 
 // An Image is a branch as it was when the image was taken, however that has changed since.
@@ -28,11 +27,11 @@ type holdingImage struct {
 }
 
 type packImage struct {
-	reader
+	*packed.Image
 	mode keyspace.Mode
 }
 
-// Image copies a pointer for each record of b, and one for each few thousand packed keys.
+// Image copies a pointer for each record of b, and a few for each thousand packed keys.
 func (b *Branch) Image(now clock.Time) *Image {
 	m := &Image{taken: now}
 	for _, h := range b.holdings {
@@ -42,7 +41,7 @@ func (b *Branch) Image(now clock.Time) *Image {
 			image.floor, image.marks = h.packing.floor, slices.Clone(h.packing.marks)
 		}
 		for r := range h.eachPack {
-			image.packs = append(image.packs, packImage{reader{tree: r.tree().Clone(), left: r.span, last: math.MaxUint64}, r.mode})
+			image.packs = append(image.packs, packImage{r.tree().Image(), r.mode})
 		}
 		m.holdings = append(m.holdings, image)
 	}
@@ -54,15 +53,15 @@ func (b *Branch) Image(now clock.Time) *Image {
 func (m *Image) Next() *Change {
 	for ; len(m.holdings) > 0; m.holdings = m.holdings[1:] {
 		h, c := &m.holdings[0], &m.change
-		for len(h.marks) == 0 && len(h.packs) > 0 && !h.packs[0].next(maxRecordKeys) {
-			h.packs = fifo.Delete(h.packs, 0)
+		for ; len(h.marks) == 0 && len(h.packs) > 0; h.packs = h.packs[1:] {
+			if piece := h.packs[0].Next(); piece != nil {
+				*c = Change{op: opPacked, table: h.table, mode: h.packs[0].mode, piece: piece}
+				return c
+			}
 		}
 		switch {
 		case len(h.marks) > 0:
 			*c, h.marks = Change{op: opPacked, table: h.table, first: h.marks[0].call, age: max(m.taken.Sub(h.marks[0].since), 0)}, h.marks[1:]
-			return c
-		case len(h.packs) > 0:
-			*c = Change{op: opPacked, table: h.table, mode: h.packs[0].mode, keys: h.packs[0].keys, calls: h.packs[0].calls}
 			return c
 		case h.folded != 0:
 			*c, h.folded = Change{op: opWeigh, table: h.table, weight: h.folded, keys: c.keys[:0]}, 0

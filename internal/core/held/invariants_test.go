@@ -40,7 +40,8 @@ func checkHolding(t failer, h *Holding) {
 	must(t, slices.IsSortedFunc(h.records, func(a, b *record) int { return cmp.Compare(a.call, b.call) }), "records are not by call")
 	inTrees, recorded := 0, len(packedItems(h))
 	for r := range h.eachPack {
-		must(t, r.held() && r.span == r.tree().Bounds(), "a pack spans %v", r.span)
+		bounds, _ := r.tree().Bounds(keyspace.AllKeys)
+		must(t, r.held() && r.span == bounds, "a pack spans %v", r.span)
 		inTrees--
 	}
 	must(t, !slices.ContainsFunc(packedItems(h), func(i item) bool { return !h.mayHavePacked(i.call) }), "a packed key has a call after the last")
@@ -66,8 +67,9 @@ func checkHolding(t failer, h *Holding) {
 
 func checkGains(t failer, h *Holding) {
 	var all gain
-	if h.packing != nil {
-		all = h.packing.count()
+	for r := range h.eachPack {
+		_, keys := h.packing.set.Count(r.mode)
+		all[r.mode.Index()] = int32(keys)
 	}
 	for _, r := range h.records {
 		if r.added < h.gainsFrom {
@@ -130,4 +132,12 @@ func newTestStore(memory int64, limits Limits) *Store {
 func finishWork(s *Store) {
 	for s.Work() {
 	}
+	for s.HasToRebuild() {
+		s.Rebuild(atOnce)
+	}
+}
+
+func atOnce(work func()) bool {
+	work()
+	return true
 }

@@ -43,13 +43,6 @@ func (l *keyList) appendTo(keys []keyspace.Key) []keyspace.Key {
 	return append(keys, l.keys...)
 }
 
-// split appends up to n of the first keys of l to keys. The rest share the space of l.
-func (l *keyList) split(keys []keyspace.Key, n int) (_ []keyspace.Key, rest keyList) {
-	words, others := min(n, len(l.words)), min(n, len(l.keys))
-	first := keyList{l.words[:words], l.keys[:others]}
-	return first.appendTo(keys), keyList{l.words[words:], l.keys[others:]}
-}
-
 // seek returns the first position, at or after from, whose key is not below k.
 func (l *keyList) seek(from int, k keyspace.Key) int {
 	if len(l.keys) > 0 {

@@ -24,6 +24,7 @@ func (r *rig) lockInCalls(t *testing.T, b *Branch, mode keyspace.Mode, keys []ke
 	for call := range slices.Chunk(keys, 1000) {
 		keyspace.Sort(call)
 		expect(t, r.lock(b, mode, call...), Fits)
+		finishWork(r.Store)
 	}
 }
 

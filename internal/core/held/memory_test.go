@@ -2,9 +2,11 @@ package held
 
 import (
 	"runtime"
+	"strings"
 	"testing"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/workload"
 )
 
 func heapBytes() int64 {
@@ -26,23 +28,30 @@ func TestChargesFollowTheHeap(t *testing.T) {
 		"tables": {20_000, func(r *rig, _ *Branch, i int) {
 			r.claim(r.Begin(), keyspace.Table(i), Claim{Mode: shared, Keys: keysFrom(1, 1, 1)})
 		}},
-		"one-key calls": {50_000, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, key(i)) }},
-		"runs":          {1000, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, keysFrom(1000*i, 1000, 1)...) }},
-		"hashed calls":  {300, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, keysFrom(i, 1000, 300)...) }},
-		"pairs":         {20_000, func(r *rig, _ *Branch, i int) { r.lock(r.Begin(), shared, keysFrom(i/2*20, 20, 1)...) }},
-		"sharers":       {20_000, func(r *rig, _ *Branch, _ int) { r.lock(r.Begin(), shared, keysFrom(0, 3, 1)...) }},
-		"ranges":        {40_000, func(r *rig, own *Branch, i int) { r.lockRange(own, shared, 2*i, 2*i+1) }},
-		"keys of 40 B":  {5000, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, longKeys(20*i, 20, 40)...) }},
-		"keys of 1 KiB": {100, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, longKeys(200*i, 200, 1024)...) }},
-		"keys of 530 B": {100, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, longKeys(200*i, 200, 530)...) }},
-		"keys of 780 B": {100, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, longKeys(200*i, 200, 780)...) }},
+		"one-key calls":        {50_000, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, key(i)) }},
+		"runs":                 {1000, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, keysFrom(1000*i, 1000, 1)...) }},
+		"hashed calls":         {300, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, keysFrom(i, 1000, 300)...) }},
+		"pairs":                {20_000, func(r *rig, _ *Branch, i int) { r.lock(r.Begin(), shared, keysFrom(i/2*20, 20, 1)...) }},
+		"sharers":              {20_000, func(r *rig, _ *Branch, _ int) { r.lock(r.Begin(), shared, keysFrom(0, 3, 1)...) }},
+		"ranges":               {40_000, func(r *rig, own *Branch, i int) { r.lockRange(own, shared, 2*i, 2*i+1) }},
+		"keys of 40 B":         {5000, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, longKeys(20*i, 20, 40)...) }},
+		"keys of 1 KiB":        {100, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, longKeys(200*i, 200, 1024)...) }},
+		"keys of 530 B":        {100, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, longKeys(200*i, 200, 530)...) }},
+		"keys of 780 B":        {100, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, longKeys(200*i, 200, 780)...) }},
+		"packed one-key calls": {500_000, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, scattered(workload.AnyInts, i, 1)...) }},
+		"packed runs":          {2000, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, keysFrom(1000*i, 1000, 1)...) }},
+		"packed keys of 36 B":  {300, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, scattered(workload.Text36, 1000*i, 1000)...) }},
+		"packed keys of 530 B": {200, func(r *rig, own *Branch, i int) { r.lock(own, exclusive, longKeys(200*i, 200, 530)...) }},
 		"a staged call": {500, func(r *rig, own *Branch, i int) {
 			h, _, _, _ := r.Open(own, testTable)
 			r.Stage(h, &r.ask, shared, keysFrom(1000*i, 1000, 1))
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, branches := newRig(plenty, Limits{Budget: 1 << 20}), make([]*Branch, 0, c.times+1)
+			r, branches := newRig(plenty, Limits{Budget: 1 << 22}), make([]*Branch, 0, c.times+1)
+			if !strings.HasPrefix(name, "packed") {
+				r.sizes.pack = mostEntries
+			}
 			r.began = func(b *Branch) { branches = append(branches, b) }
 			before, own := heapBytes(), r.Begin()
 			for i := range c.times {
@@ -68,6 +77,7 @@ func TestFullMemoryRefusesTheLargestFirst(t *testing.T) {
 	const limit = 4 << 20
 	r := newRig(limit, Limits{Budget: 1 << 20})
 	large, rows := r.Begin(), 0
+	r.sizes.pack = mostEntries
 	for ; r.lock(large, exclusive, keysFrom(rows, 20, 1)...) == Fits; rows += 20 {
 	}
 	must(t, r.plan.Status == OverMemory && r.Bytes() > limit*79/100 && r.Bytes() <= limit*81/100, "the large one stops at %d bytes", r.Bytes())

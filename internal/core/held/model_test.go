@@ -369,10 +369,17 @@ func (m *model) rollback(*rapid.T) {
 }
 
 func (m *model) other(*rapid.T) {
-	switch pick(m, "work", "work", "release", "image", "read", "limits") {
+	switch pick(m, "work", "work", "rebuild", "rebuild", "release", "image", "read", "limits") {
 	case "work":
 		m.store.Work()
 		m.standby.Work()
+	case "rebuild":
+		if s := pick(m, m.store, m.standby); s.HasToRebuild() {
+			s.Rebuild(func(work func()) bool {
+				pick(m, m.lock, m.finish, m.rollback, m.other, m.check)(m.t)
+				return atOnce(work)
+			})
+		}
 	case "release":
 		m.release(m.txn())
 	case "image":

@@ -1,6 +1,7 @@
 package held
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -10,27 +11,13 @@ import (
 
 // An outline collects what a replacement must cover. For a single range the bounds are enough.
 type outline struct {
-	spans []keyspace.Range
-	lists []sortedKeys
-	keys  int // in those
-	most  int // ranges
-	mode  keyspace.Mode
-}
-
-// sortedKeys is a keyList, or a packedList.
-type sortedKeys interface {
-	len() int
-	at(i int) keyspace.Key
-	seek(from int, k keyspace.Key) int
-}
-
-type packedList struct{ *packed.List }
-
-func (l packedList) len() int              { return l.Len() }
-func (l packedList) at(i int) keyspace.Key { return l.At(i) }
-
-func (l packedList) seek(from int, k keyspace.Key) int {
-	return from + sort.Search(l.Len()-from, func(i int) bool { return !l.At(from + i).Less(k) })
+	spans  []keyspace.Range
+	lists  []*keyList
+	pack   *packed.Tree // or nil
+	keys   int          // in those
+	packed int          // in that
+	most   int          // ranges
+	mode   keyspace.Mode
 }
 
 func (o *outline) add(r keyspace.Range) {
@@ -41,7 +28,7 @@ func (o *outline) add(r keyspace.Range) {
 	}
 }
 
-func (o *outline) addKeys(keys sortedKeys) {
+func (o *outline) addKeys(keys *keyList) {
 	switch n := keys.len(); {
 	case n == 0:
 	case o.most == 1:
@@ -56,10 +43,8 @@ func (o *outline) addHolding(h *Holding) {
 		o.add(bounds)
 		return
 	}
-	if r := h.pack(o.mode.Index()); r != nil && o.most == 1 {
-		o.add(r.span)
-	} else if r != nil {
-		o.addKeys(packedList{r.tree().List()})
+	if r := h.pack(o.mode.Index()); r != nil {
+		o.addPack(r)
 	}
 	h.each(setOf(o.mode), func(r *record) bool {
 		if r.form == Keys {
@@ -69,6 +54,21 @@ func (o *outline) addHolding(h *Holding) {
 		}
 		return true
 	})
+}
+
+func (o *outline) addPack(r *record) {
+	switch n, _ := r.holding.packing.set.Count(o.mode); {
+	case o.most == 1:
+		o.add(r.span)
+	case n >= 2*r.holding.store.sizes.pack: // by default that is mostSorted
+		o.pack, o.packed = r.tree(), n
+	default:
+		all := new(keyList)
+		for k := range r.tree().Scan(r.span, 0, math.MaxUint64) {
+			all.keys = append(all.keys, k)
+		}
+		o.addKeys(all)
+	}
 }
 
 func (o *outline) addClaims(claims []Claim) {
@@ -93,11 +93,11 @@ const (
 // close joins all into as many ranges as there may be. If that is too much to sort, a sample says where the gaps are.
 // Each gap then costs a search in each list that lies across it, so among thousands of scattered lists only the best stay open.
 func (o *outline) close(h *Holding) []keyspace.Range {
-	if o.most == 1 || len(o.spans)+o.keys == 0 {
+	if o.most == 1 || len(o.spans)+o.keys+o.packed == 0 {
 		return o.spans
 	}
 	sample := o.sample()
-	if max(len(o.spans), o.keys) < mostSorted { // the sample is all
+	if max(len(o.spans), o.keys) < mostSorted && o.pack == nil { // the sample is all
 		o.spans, o.lists = sample, nil
 	} else {
 		sample = o.fillIn(sample)
@@ -119,13 +119,18 @@ func (o *outline) sample() []keyspace.Range {
 	for i := 0; i < len(o.spans); i += len(o.spans)/mostSorted + 1 {
 		spans = append(spans, o.spans[i])
 	}
-	at, stride := 0, uint64(o.keys/mostSorted+1)
+	at, stride := 0, uint64((o.keys+o.packed)/mostSorted+1)
 	for _, keys := range o.lists {
 		// The steps are uneven, or the same few places of every list could be all that is seen.
 		for ; at < keys.len(); at += 1 + int(keyspace.Mix(uint64(len(spans)))%(2*stride-1)) {
 			spans = append(spans, only(keys.at(at)))
 		}
 		at -= keys.len()
+	}
+	if o.pack != nil {
+		for _, k := range o.pack.Sample(nil, o.packed/int(stride)) {
+			spans = append(spans, only(k))
+		}
 	}
 	return joined(spans)
 }
@@ -179,6 +184,13 @@ func (o *outline) inside(gaps []keyspace.Range) (found []keyspace.Range, all boo
 			}
 		}
 	}
+	for i := 0; i < len(gaps) && o.pack != nil; i++ {
+		for k := range o.pack.Scan(gaps[i], 0, math.MaxUint64) {
+			if found = append(found, only(k)); len(found) > mostSorted {
+				return nil, false
+			}
+		}
+	}
 	return found, true
 }
 
@@ -203,7 +215,13 @@ func (o *outline) cutAt(gaps []keyspace.Key) (ranges []keyspace.Range, reached i
 			return nil, i
 		}
 	}
+	ends := slices.Concat([]keyspace.Key{keyspace.AllKeys.Lo}, gaps, []keyspace.Key{keyspace.AllKeys.Hi})
 	for i := range parts {
+		if o.pack != nil {
+			if span, any := o.pack.Bounds(keyspace.Range{Lo: ends[i], Hi: ends[i+1]}); any {
+				parts[i].add(span)
+			}
+		}
 		ranges = append(ranges, parts[i].spans...)
 	}
 	return joined(ranges), len(o.lists)

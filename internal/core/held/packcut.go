@@ -67,28 +67,77 @@ func (c *cut) packedLosses(r *record) iter.Seq2[[]keyspace.Key, []uint64] {
 	}
 }
 
-// uncountPacked takes off t what c takes from the pack r.
-func (s *Store) uncountPacked(t *tally, c *cut, r *record) {
+// takesMostOf guesses whether c is a coarsening that leaves little of the pack r. It then costs less to look at what it leaves.
+func (c *cut) takesMostOf(r *record) bool {
+	if !c.coarsens {
+		return false
+	}
+	sample, left := r.tree().Sample(nil, sampled), 0
+	for _, k := range sample {
+		if !c.cover.absorbs(r.mode, only(k)) {
+			left++
+		}
+	}
+	return 3*left < len(sample)
+}
+
+// leftOf returns the keys of the pack r that a coarsening leaves, and their calls.
+func (c *cut) leftOf(r *record) (keys []keyspace.Key, calls []uint64) {
+	gap := r.span
+	for _, taken := range append(joined(slices.Collect(c.cover.ranges(r.mode))), only(r.span.Hi)) {
+		gap.Hi = taken.Lo
+		for k, call := range r.tree().Scan(gap, 0, math.MaxUint64) {
+			if !c.cover.absorbs(r.mode, only(k)) {
+				keys, calls = append(keys, k), append(calls, call)
+			}
+		}
+		gap.Lo = taken.Hi
+	}
+	return keys, calls
+}
+
+// uncountPacked takes off t what c takes from the pack r. It reports whether it has counted all keys in that mode anew.
+func (s *Store) uncountPacked(t *tally, c *cut, r *record) (anew bool) {
+	h, m := r.holding, r.mode.Index()
+	if c.takesMostOf(r) {
+		entries, _ := h.packing.set.Count(r.mode)
+		left, _ := c.leftOf(r)
+		t.recorded[m] -= int32(entries - len(left))
+		t.count(r.mode, s.countLeft(h, c, r.mode)+r.countAmong(left)-int(t.keys[m]))
+		return true
+	}
 	for keys := range c.packedLosses(r) {
 		if r.doubled {
-			t.recorded[r.mode.Index()] -= int32(len(keys))
+			t.recorded[m] -= int32(len(keys))
 			s.uncountDoubles(t, c, r.mode, []loss{{record: r, gone: keys}})
 		} else {
 			t.addKeys(r.mode, -len(keys))
 		}
 	}
+	return false
 }
 
 // cutPacks carries out c on the packs of h, once that has been counted. It reports whether they have lost anything.
 func (s *Store) cutPacks(h *Holding, c *cut) (any bool) {
+	set := h.packing.set
 	for r := range h.eachPack { // the weakest first, as Set.Clear needs
 		if c.whole.has(r.mode.Index()) {
-			h.packing.set.Clear(r.mode)
+			set.Clear(r.mode)
+			any = true
+			continue
+		}
+		if c.takesMostOf(r) {
+			keys, calls := c.leftOf(r)
+			set.Delete(r.mode, keys, calls)
+			set.Clear(r.mode)
+			for i := range keys {
+				set.Insert(r.mode, keys[i:i+1], calls[i])
+			}
 			any = true
 			continue
 		}
 		for keys, calls := range c.packedLosses(r) {
-			h.packing.set.Delete(r.mode, keys, calls)
+			set.Delete(r.mode, keys, calls)
 			s.looks, any = s.looks+looksPerPackedKey*len(keys), true
 		}
 	}
@@ -121,11 +170,7 @@ func (s *Store) rollBackPacks(h *Holding, c *cut) bool {
 	for n := len(p.marks); n > 1 && p.marks[n-1].call > p.last; n-- {
 		p.marks = p.marks[:n-1]
 	}
-	for i, mode := range keyspace.Modes {
-		entries, keys := p.set.Count(mode)
-		h.tally.count(mode, keys-int(had.keys[i]))
-		h.tally.recorded[i] = int32(entries)
-	}
+	h.countPacked()
 	s.notePackedLoss(h)
 	return h.tally != had
 }

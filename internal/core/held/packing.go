@@ -1,12 +1,12 @@
 package held
 
 import (
-	"slices"
 	"sort"
 	"time"
 	"unsafe"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/packed"
 	"rowlock/internal/net/wire"
@@ -18,7 +18,7 @@ import (
 //  2. Only calls below the holding's floor are packed, in order. They have nothing left to absorb, and no key that an earlier call holds too.
 //  3. The keys of one mode are a pack. It is one record in the trees of runs, and in no list. Before a search shows it
 //     to anyone, it sets the record's call to that of the key that it has found.
-//  4. Work does the packing. If that falls behind, each grant packs more keys than it has added.
+//  4. A grant packs about as many keys as it has added, and leaves any more to Work. The set's rebuilds are left to Store.Rebuild.
 
 // A packing is the packs of a holding.
 type packing struct {
@@ -29,7 +29,8 @@ type packing struct {
 	floor   uint64                     // the calls below it may be packed
 	marks   []mark                     // by call
 	bytes   int64                      // charged
-	queued  bool                       // in Store.packings
+
+	behind, untidy bool // it is in that list of its store
 }
 
 // A mark says when the calls from its own up to the next mark's were granted: to a millisecond, or for long locks at the latest.
@@ -41,8 +42,8 @@ type mark struct {
 const (
 	// defaultPackAbove is a number of keys. Fewer take at most 6 MB as records, and a range passes them all in about a millisecond.
 	defaultPackAbove = 1 << 14
-	// packWork is the share of a slice that packing one key takes, and tidyWork that of one Set.Tidy.
-	packWork, tidyWork = 16, defaultSlice
+	// packWork is the share of a slice that packing one key takes, and likewise freeing its record.
+	packWork = 16
 	// packRoom is the most by which packing a few keys can grow a holding.
 	packRoom     = 8 << 10
 	packingBytes = int64(unsafe.Sizeof(packing{}))
@@ -122,99 +123,99 @@ func (s *Store) dropPack(r *record) {
 	p.packs[r.mode.Index()] = nil
 }
 
-// charge must follow each change to p, and has Work look at it.
+// charge must follow each change to p.
 func (s *Store) charge(p *packing) {
 	bytes := packingBytes + p.set.Bytes() + int64(cap(p.marks))*int64(unsafe.Sizeof(mark{}))
 	for range p.holding.eachPack {
 		bytes += recordBytes + nodeBytes
 	}
 	s.spend(bytes - p.bytes)
-	if p.bytes = bytes; !p.queued {
-		p.queued, s.packings = true, append(s.packings, p)
+	if p.bytes = bytes; !p.untidy && p.set.MayBeDue() {
+		p.untidy, s.untidy = true, append(s.untidy, p)
+	}
+}
+
+// HasToRebuild is false if Rebuild has nothing to do.
+func (s *Store) HasToRebuild() bool { return len(s.untidy) > 0 }
+
+// Rebuild packs some thousands of packed keys anew. Nearly all of that is the work that it passes to meanwhile, which needs no access to s.
+// So meanwhile may let others use s while the work runs. It reports whether s is still open.
+func (s *Store) Rebuild(meanwhile func(work func()) (open bool)) {
+	p := s.untidy[0]
+	if s.untidy, p.untidy = fifo.Delete(s.untidy, 0), false; p.holding == nil {
+		return
+	}
+	if r := p.set.NextRebuild(); r != nil && meanwhile(r.Run) && p.holding != nil {
+		r.Finish()
+		s.charge(p)
 	}
 }
 
 // offer follows a grant of so many keys, and says that the calls below floor may be packed.
 // Each pack costs every call in its table a search. So the more there are, the larger a holding must be.
 func (s *Store) offer(h *Holding, floor uint64, keys int) {
-	p, unpacked := h.packing, sum(&h.tally.recorded)
-	if p == nil {
-		if unpacked <= s.sizes.pack*(1+h.Table.packings) || !s.admits(packRoom, 0) {
+	if h.packing == nil {
+		if sum(&h.tally.recorded) <= s.sizes.pack*(1+h.Table.packings) || !s.admits(packRoom, 0) {
 			return
 		}
-		p = s.beginPacking(h)
+		s.charge(s.beginPacking(h))
 	}
-	p.floor = floor
-	s.charge(p)
-	for _, mode := range keyspace.Modes {
-		entries, _ := p.set.Count(mode)
-		unpacked -= entries
-	}
-	if unpacked > 2*s.sizes.pack {
-		for s.allowance = 2 * packWork * min(keys, maxRecordKeys); s.allowance > 0 && s.packSome(p); {
-		}
-	}
+	h.packing.floor, s.allowance = floor, packWork*(min(keys, 2*maxRecordKeys)+2)
+	s.packSome(h.packing)
 }
 
-// packSome tidies p, or else packs keys until the allowance is used up. It reports whether it has found anything to do.
-func (s *Store) packSome(p *packing) bool {
+// packSome packs records until the allowance is used up, and has Work go on if there are more.
+func (s *Store) packSome(p *packing) {
 	h := p.holding
 	if h == nil { // it has ended
-		return false
+		return
 	}
-	if p.set.Tidy() {
-		s.allowance -= tidyWork
-		s.charge(p)
-		return true
-	}
-	var whole []loss
-	left := s.allowance
-	for at, _ := h.calls(p.last, p.last); at < len(h.records) && h.records[at].call < p.floor && left > 0; at++ {
+	var done []loss
+	at, _ := h.calls(p.last, p.last)
+	for left := s.allowance; at < len(h.records) && h.records[at].call < p.floor; at++ {
 		r := h.records[at]
-		if r.form != Keys {
-			p.last = r.call
-			continue
-		}
-		keys, rest := r.keys.split(s.keys[:0], left/packWork+1)
-		if s.keys = keys; !s.admits(packRoom, 0) || !s.packKeys(r, keys) {
+		if r.form == Keys && left <= 0 {
+			if !p.behind {
+				p.behind, s.behind = true, append(s.behind, p)
+			}
 			break
 		}
-		if p.last, left = r.call, left-recordWork-packWork*len(keys); rest.len() > 0 {
-			s.replace(r, keys, rest, 0)
-		} else {
-			whole = append(whole, loss{record: r})
+		if r.form == Keys {
+			if !s.packRecord(r) {
+				break
+			}
+			done, left = append(done, loss{record: r}), left-packWork*(r.keys.len()+1)
 		}
+		p.last = r.call
 	}
-	any := left < s.allowance
-	s.remove(h, whole)
-	s.allowance = left
-	return any
+	if len(done) > 0 {
+		s.remove(h, done)
+		s.allowance = 0
+	}
 }
 
-// packKeys adds some keys of r to its holding's pack. It refuses a key that is there already, which takes a faulty client.
-func (s *Store) packKeys(r *record, keys []keyspace.Key) bool {
+// packRecord adds the keys of r to its holding's pack, unless memory is full. It also refuses a key that is there already, which takes a faulty client.
+func (s *Store) packRecord(r *record) bool {
 	p := r.holding.packing
+	if s.keys = r.keys.appendTo(s.keys[:0]); !s.admits(packRoom, 0) {
+		return false
+	}
 	if r.doubled {
-		for range p.set.In(r.mode).Find(keys) {
+		for range p.set.In(r.mode).Find(s.keys) {
 			return false
 		}
 	}
-	s.calls = slices.Grow(s.calls[:0], len(keys))[:len(keys)]
-	for i := range s.calls {
-		s.calls[i] = r.call
-	}
 	p.note(r.call, r.since)
-	for i, n := range s.insert(p, r.mode, keys, s.calls, r.doubled) {
-		r.gain[i] -= n
-	}
+	inOtherPack := p.set.Insert(r.mode, s.keys, r.call)
+	s.notePacked(p, r.mode, r.span, inOtherPack)
+	pack := p.packs[r.mode.Index()]
+	pack.doubled = pack.doubled || r.doubled
 	return true
 }
 
-// insert returns what the count of packed keys gains.
-func (s *Store) insert(p *packing, mode keyspace.Mode, keys []keyspace.Key, calls []uint64, doubled bool) (gained gain) {
-	h, had := p.holding, p.count()
-	inOtherPack := p.set.Insert(mode, keys, calls)
-	r, span := p.packs[mode.Index()], boundsOf(keys)
+// notePacked must follow when the set of p has gained keys in a span.
+func (s *Store) notePacked(p *packing, mode keyspace.Mode, span keyspace.Range, inOtherPack bool) {
+	h, r := p.holding, p.packs[mode.Index()]
 	if r == nil {
 		r = &record{holding: h, table: h.Table, era: h.eras[mode.Index()], place: run, packed: true, mode: mode, span: span, serial: s.random()}
 		r.id, p.packs[mode.Index()] = s.points.records.add(r), r
@@ -222,22 +223,18 @@ func (s *Store) insert(p *packing, mode keyspace.Mode, keys []keyspace.Key, call
 	}
 	r.setSpan(hull(r.span, span))
 	for o := range h.eachPack {
-		o.doubled = o.doubled || inOtherPack || o == r && doubled
+		o.doubled = o.doubled || inOtherPack
 	}
 	s.charge(p)
-	for i, n := range p.count() {
-		gained[i] = n - had[i]
-	}
-	return gained
 }
 
-// count returns the packed keys, each in the strongest mode in which it is packed.
-func (p *packing) count() (keys gain) {
+// countPacked sets the count of keys in the tally of h, which must have no keys but packed ones.
+func (h *Holding) countPacked() {
 	for i, mode := range keyspace.Modes {
-		_, n := p.set.Count(mode)
-		keys[i] = int32(n)
+		entries, keys := h.packing.set.Count(mode)
+		h.tally.count(mode, keys-int(h.tally.keys[i]))
+		h.tally.recorded[i] = int32(entries)
 	}
-	return keys
 }
 
 func (r *record) setSpan(span keyspace.Range) {
@@ -254,7 +251,8 @@ func (s *Store) notePackedLoss(h *Holding) {
 		if entries, _ := h.packing.set.Count(r.mode); entries == 0 {
 			s.dropPack(r)
 		} else {
-			r.setSpan(r.tree().Bounds())
+			span, _ := r.tree().Bounds(r.span)
+			r.setSpan(span)
 		}
 	}
 	if !h.Packed() {
@@ -264,29 +262,25 @@ func (s *Store) notePackedLoss(h *Holding) {
 	}
 }
 
-// addPacked applies an opPacked. An image has those first, and each mode's keys in order, so none can be there already.
-func (s *Store) addPacked(h *Holding, c *Change, now clock.Time) {
+// addPacked applies an opPacked, unless it is malformed or out of place. An image has its marks first, then its packs, and then its records.
+func (s *Store) addPacked(h *Holding, c *Change, now clock.Time) bool {
 	p := h.packing
-	if p == nil {
-		p = s.beginPacking(h)
-	}
-	if len(c.keys) == 0 {
+	if len(c.piece) == 0 {
+		if p == nil {
+			p = s.beginPacking(h)
+		}
 		p.note(c.first, now)
 		s.charge(p)
-		return
-	}
-	p.last = max(p.last, slices.Max(c.calls))
-	h.tally.recorded[c.mode.Index()] += int32(len(c.keys))
-	for i, n := range s.insert(p, c.mode, c.keys, c.calls, false) {
-		h.tally.count(keyspace.Modes[i], int(n))
-	}
-}
-
-// takesPacked reports whether c, an opPacked, comes where an image has it.
-func (h *Holding) takesPacked(c *Change) bool {
-	if len(c.keys) == 0 {
 		return true
 	}
-	r := h.pack(c.mode.Index())
-	return h.packing != nil && len(h.packing.marks) > 0 && len(h.records) == 0 && (r == nil || r.span.Hi.Less(c.keys[0]))
+	if p == nil || len(p.marks) == 0 || len(h.records) > 0 {
+		return false
+	}
+	loaded, ok := p.set.Load(c.mode, c.piece)
+	if ok {
+		p.last = max(p.last, loaded.LastCall)
+		s.notePacked(p, c.mode, loaded.Span, loaded.Doubled)
+		h.countPacked()
+	}
+	return ok
 }

@@ -20,15 +20,29 @@ func (w *stepTimes) time(step func()) {
 	*w = append(*w, time.Since(began))
 }
 
-func (w *stepTimes) work(s *Store) {
+// work times what needs the shard, and apart the rebuilding that does not.
+func (w *stepTimes) work(s *Store, apart *stepTimes) {
 	for s.Busy() {
 		w.time(func() { s.Work() })
+	}
+	for s.HasToRebuild() {
+		var took time.Duration
+		w.time(func() {
+			s.Rebuild(func(work func()) bool {
+				apart.time(work)
+				took = (*apart)[len(*apart)-1]
+				return true
+			})
+		})
+		(*w)[len(*w)-1] -= took
 	}
 }
 
 // report starts w anew, and returns its total.
 func (w *stepTimes) report(b *testing.B, name string) (total time.Duration) {
-	slices.Sort(*w)
+	if slices.Sort(*w); len(*w) == 0 {
+		return 0
+	}
 	for _, d := range *w {
 		total += d
 	}
@@ -43,34 +57,29 @@ func BenchmarkScatteredSettlement(b *testing.B) {
 		for _, callSize := range []int{1000, 10, 1} {
 			b.Run(fmt.Sprintf("%s/%d", kind, callSize), func(b *testing.B) {
 				for range b.N {
-					liveScattered(b, workload.Scatter{Kind: kind, Rows: 8_000_000}, callSize)
+					liveScattered(b, kind, callSize)
 				}
 			})
 		}
 	}
 }
 
-func liveScattered(b *testing.B, scatter workload.Scatter, callSize int) {
-	rows := int(scatter.Rows)
-	keysAt := func(from, n int) []keyspace.Key {
-		keys := keysFrom(from, n, 1)
-		for i, k := range keys {
-			keys[i] = scatter.Key(k)
-		}
-		keyspace.Sort(keys)
-		return keys
-	}
-	grants, slices := make(stepTimes, 0, rows/callSize), make(stepTimes, 0, 2*rows/min(callSize, 50)+rows/50)
+func liveScattered(b *testing.B, kind workload.KeyKind, callSize int) {
+	const rows = settledRows
+	keysAt := func(from, n int) []keyspace.Key { return scattered(kind, from, n) }
+	grants, upkeep := make(stepTimes, 0, rows/callSize), make(stepTimes, 0, rows/50)
+	apart := new(make(stepTimes, 0, rows/50))
 	r, heap := newRig(plenty, Limits{Budget: 2 * rows}), heapBytes()
 	own := r.Begin()
 	for from := 0; from < rows; from += callSize {
 		keys := keysAt(from, callSize)
 		grants.time(func() { r.lock(own, exclusive, keys...) })
-		slices.work(r.Store)
+		upkeep.work(r.Store, apart)
 	}
 	b.ReportMetric(float64(heapBytes()-heap)/float64(rows), "heap-B/key")
 	b.ReportMetric(float64(r.Bytes())/float64(rows), "charged-B/key")
-	b.ReportMetric(float64(grants.report(b, "grant")+slices.report(b, "packing"))/float64(rows), "ns/key")
+	b.ReportMetric(float64(grants.report(b, "grant")+upkeep.report(b, "work"))/float64(rows), "ns/key")
+	b.ReportMetric(float64(apart.report(b, "rebuilding"))/float64(rows), "apart-ns/key")
 	h, w := own.Holding(testTable), &grants
 	must(b, h.Entries() == rows, "it has %d entries", h.Entries())
 
@@ -98,13 +107,13 @@ func liveScattered(b *testing.B, scatter workload.Scatter, callSize int) {
 				encoded = c.Append(nil)
 			}
 		})
-		slices.time(func() {
+		upkeep.time(func() {
 			must(b, encoded == nil || read.Read(encoded) == nil && standby.Apply(copied, &read, 1) == Fits, "the copy fails")
 		})
 	}
-	slices.work(standby.Store)
+	upkeep.work(standby.Store, apart)
 	w.report(b, "image")
-	slices.report(b, "copy")
+	upkeep.report(b, "copy")
 	must(b, copied.Entries() == rows, "the copy has %d entries", copied.Entries())
 	b.ReportMetric(float64(standby.Bytes())/float64(rows), "copy-B/key")
 
@@ -116,8 +125,9 @@ func liveScattered(b *testing.B, scatter workload.Scatter, callSize int) {
 	w.time(func() { r.Undo(h, uint64(rows/callSize/2+1), math.MaxUint64, nil) })
 	w.report(b, "rollback")
 	must(b, h.Entries() == rows/2-100_000, "%d entries are left", h.Entries())
-	w.work(r.Store)
-	w.report(b, "sweep")
+	w.work(r.Store, apart)
+	w.report(b, "work")
+	apart.report(b, "rebuilding")
 	b.ReportMetric(float64(r.Bytes())/float64(h.Entries()), "left-B/key")
 
 	r.config.Limits = func(keyspace.Table) Limits { return usualLimits }
@@ -131,7 +141,7 @@ func liveScattered(b *testing.B, scatter workload.Scatter, callSize int) {
 	standby.claim(copied.Branch, testTable, Claim{Form: Explicit, Mode: exclusive, Range: keyspace.AllKeys})
 	for copied.Entries() > 2 {
 		w.time(func() { standby.begin(copied.Branch, testTable) })
-		standby.Work()
+		finishWork(standby.Store)
 	}
 	w.report(b, "absorbing")
 }

@@ -169,7 +169,7 @@ func (s *Store) index(r *record) {
 	t.hashed[m]++
 	if h.log == 0 {
 		t.logs = append(t.logs, log{lo: head(r.span.Lo), holding: h})
-		h.log = len(t.logs)
+		h.log = int32(len(t.logs))
 	}
 	l := &t.logs[h.log-1]
 	l.lo, l.hi, l.modes = min(l.lo, head(r.span.Lo)), max(l.hi, head(r.span.Hi)), l.modes|setOf(r.mode)
@@ -272,18 +272,19 @@ func (h *Holding) position(r *record) int {
 	return from + slices.Index(h.records[from:to], r)
 }
 
-// replace puts a record with only the rest of its keys, or a range with another weight, in the place of r.
+// replace puts a record with fewer keys, or a range with another weight, in the place of the one that l is of.
 // That takes over its id and its kind of index. So the keys that stay are not hashed again, and never pile up as runs.
-func (s *Store) replace(r *record, gone []keyspace.Key, rest keyList, absorbed int64) {
-	h := r.holding
+func (s *Store) replace(l loss, absorbed int64) {
+	r, h := l.record, l.record.holding
 	r.leaveTrees()
 	fresh := new(*r)
 	r.dead, r.own, fresh.absorbed = true, node{}, absorbed
 	if r.form == Keys {
-		fresh.span, fresh.keys = keyspace.Range{Lo: rest.at(0), Hi: rest.at(rest.len() - 1)}, rest
+		fresh.span, fresh.keys = boundsOf(l.rest), keyList{}
+		fresh.keys.set(l.rest)
 	}
-	for i := 0; r.place == hashed && i < len(gone); i++ {
-		s.points.removeHash(r, r.table.hash(gone[i]))
+	for i := 0; r.place == hashed && i < len(l.gone); i++ {
+		s.points.removeHash(r, r.table.hash(l.gone[i]))
 	}
 	if r.piled {
 		s.unhashed = append(s.unhashed, fresh)

@@ -113,16 +113,16 @@ func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
 		return true
 	})
 	for i, mode := range keyspace.Modes {
-		pack := h.pack(i)
-		if pack != nil && !c.whole.has(i) {
-			s.uncountPacked(&t, c, pack)
+		isPacked, recounted := h.pack(i) != nil, false
+		if isPacked && !c.whole.has(i) {
+			recounted = s.uncountPacked(&t, c, h.pack(i))
 		}
 		switch {
 		case c.whole.has(i):
 			t.count(mode, -int(t.keys[i]))
 			t.recorded[i] = 0
-		case doubles[i] == 0:
-		case c.coarsens && pack == nil && int(h.tally.recorded[i]) < 2*doubles[i]:
+		case recounted || doubles[i] == 0:
+		case c.coarsens && !isPacked && int(h.tally.recorded[i]) < 2*doubles[i]:
 			t.count(mode, s.countLeft(h, c, mode)-int(t.keys[i]))
 		default:
 			s.uncountDoubles(&t, c, mode, losses)
@@ -131,25 +131,28 @@ func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
 	return t
 }
 
-// countLeft returns how many keys count in mode after a coarsening. That takes a key's weaker records with its stronger, so none changes mode.
+// countLeft returns how many keys of the listed records count in mode after a coarsening. That takes a key's weaker records with its stronger, so none changes mode.
 func (s *Store) countLeft(h *Holding, c *cut, mode keyspace.Mode) (n int) {
-	var all []firsts
 	h.each(setOf(mode), func(r *record) bool {
-		if c.takes(r, r.span) {
-			return true
-		}
-		s.keys = slices.DeleteFunc(r.keys.appendTo(s.keys[:0]), func(k keyspace.Key) bool { return c.takes(r, only(k)) })
-		if n += len(s.keys); !r.doubled {
-			return true
-		}
-		all = h.findFirsts(all, s.keys, everyRecord)
-		for i := range all {
-			if all[i][mode.Index()].record != r || all[i].strongest(nil) != mode {
-				n--
-			}
+		if !c.takes(r, r.span) {
+			s.keys = slices.DeleteFunc(r.keys.appendTo(s.keys[:0]), func(k keyspace.Key) bool { return c.takes(r, only(k)) })
+			n += r.countAmong(s.keys)
 		}
 		return true
 	})
+	return n
+}
+
+// countAmong returns how many of some keys of r count by that record.
+func (r *record) countAmong(keys []keyspace.Key) (n int) {
+	if !r.doubled {
+		return len(keys)
+	}
+	for _, f := range r.holding.findFirsts(nil, keys, everyRecord) {
+		if f[r.mode.Index()].record == r && f.strongest(nil) == r.mode {
+			n++
+		}
+	}
 	return n
 }
 

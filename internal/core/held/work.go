@@ -1,7 +1,5 @@
 package held
 
-import "rowlock/internal/core/fifo"
-
 // A slice is counted in keys that are hashed or unhashed. The default takes about 0.1 ms.
 const defaultSlice, recordWork = 2048, 8
 
@@ -31,12 +29,10 @@ func (s *Store) Work() (more bool) {
 			pop(&s.dead)
 		}
 	}
-	for len(s.packings) > 0 && s.allowance > 0 { // they take turns
-		p := s.packings[0]
-		if p.queued = s.packSome(p); p.queued {
-			s.packings = append(s.packings, p)
-		}
-		s.packings, s.allowance = fifo.Delete(s.packings, 0), s.allowance-1
+	for len(s.behind) > 0 && s.allowance > 0 {
+		p := pop(&s.behind)
+		p.behind = false
+		s.packSome(p)
 	}
 	for len(s.unhashed) > 0 && s.allowance > 0 {
 		if r := pop(&s.unhashed); r.piled && r.held() {
@@ -52,4 +48,4 @@ func (s *Store) Work() (more bool) {
 }
 
 // Busy reports whether Work has something to do.
-func (s *Store) Busy() bool { return len(s.dead)+len(s.packings)+len(s.unhashed) > 0 }
+func (s *Store) Busy() bool { return len(s.dead)+len(s.behind)+len(s.unhashed) > 0 }

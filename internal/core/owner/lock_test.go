@@ -261,7 +261,7 @@ func TestUnderAnIdleLimitAHolderIsToldHowLongItHasBlockedOthers(t *testing.T) {
 
 // Otherwise each would cost many times what it usually does, for seconds, and an owner that was half full would be overloaded.
 func TestBystandersDoNotTidyUpAfterAHugeTransaction(t *testing.T) {
-	r := newRig(t, Config{})
+	r := newRig(t, Config{PackAbove: 1 << 20}) // packed keys leave nothing to tidy up
 	r.SetLimits(func(keyspace.Table) held.Limits { return held.Limits{Budget: 1 << 20} })
 	large, bystander := r.connect(1), r.connect(2)
 	for call := range int64(5000) {

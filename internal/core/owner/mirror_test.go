@@ -201,7 +201,7 @@ func TestAFullStandbyHoldsUpNobodyEvenWithoutEtcd(t *testing.T) {
 	s.noEtcd = true
 	p := withBudget(s.nodes[0].rig, 1<<20).connect(1)
 	s.ok(p, durable(lockOf(1, 1, 1)))
-	if s.lockMany(p, 1, 50); s.nodes[1].config.Memory.Used() != 0 {
+	if s.lockMany(p, 1, 150); s.nodes[1].config.Memory.Used() != 0 {
 		t.Errorf("the standby still uses %d bytes", s.nodes[1].config.Memory.Used())
 	}
 	s.restoreEtcd()
@@ -230,10 +230,10 @@ func TestANodeDiscardsACopyBeforeItRefusesALock(t *testing.T) {
 	s.name(b)
 	p, own := withBudget(a.rig, 1<<20).connect(1), withBudget(b.rig, 1<<20).connect(2)
 	s.ok(p, durable(lockOf(1, 1, 1)))
-	if s.lockMany(p, 1, 250); b.config.Memory.Used() < 2<<20 {
+	if s.lockMany(p, 1, 650); b.config.Memory.Used() < 2<<20 {
 		t.Fatalf("the copy is charged only %d bytes", b.config.Memory.Used())
 	}
-	for call := range int64(250) {
+	for call := range int64(650) {
 		own.ok(with(lockOf(1, uint64(call+1), span(call*1000, 1000)...), func(r *wire.Request) { r.Shard, r.Table = 1, 1 }))
 	}
 	s.pass(probeIdleEvery, p, own)

@@ -210,7 +210,7 @@ func (s *site) wantMoveOff(epoch uint64) {
 
 func TestACopyThatDoesNotFitIsGivenUpWhole(t *testing.T) {
 	s := newSite(t, Config{}, Config{Memory: held.NewMemory(256 << 10)})
-	s.lockMany(withBudget(s.nodes[0].rig, 1<<20).connect(1), 1, 50)
+	s.lockMany(withBudget(s.nodes[0].rig, 1<<20).connect(1), 1, 150)
 	s.propose(nil, s.nodes[1])
 	s.wantMoveOff(1)
 }

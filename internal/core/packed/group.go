@@ -1,205 +1,266 @@
 package packed
 
 import (
+	"bytes"
+	"encoding/binary"
+	"iter"
 	"slices"
-	"sync"
 	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
 
 	"rowlock/internal/core/keyspace"
 )
 
-// A group is some leaves, at least one, behind a filter. It is built for a number of keys, and rebuilt once it has many more or fewer.
+// A group is the keys between two fences of a tree. Those that it was built with are in its leaves, and later ones in its inbox.
 type group struct {
-	filter  filter
-	fences  fences
-	leaves  []leaf
-	maxCall uint64 // no leaf has a higher one
+	filter filter // of all its keys
+	recent filter // of those in the inbox
+	inbox  []byte // in no order: the length of a key, the key, and its call
+	fences fences
+	leaves []leaf // at least one
 
-	entries int // with the dead ones
-	added   int // to the filter
-	room    int // in that
-	bytes   int
-	dirty   bool // one of its leaves may be
-	shared  bool // a clone may be reading its fences and leaves. The filter only gains bits, so it needs no copy
+	leavesTo, inboxTo uint64 // entries with later calls are dead
+	deadInLeaves      bool   // there may be such
+	deadInInbox       bool
+
+	built, lost int // the entries that its leaves began with, and have lost
+	added, room int // the entries that its inbox has got, and may get before a rebuild is due
+	version     int // counts all changes but additions
+	bytes       int
+	queued      bool // in Tree.due
+	shared      bool // an image or a rebuild may be reading its leaves and its inbox, so it must copy those before it changes them
 }
-
-const (
-	groupBytes = int(unsafe.Sizeof(group{})) + fenceBytes
-	childBytes = int(unsafe.Sizeof(leaf{})) + fenceBytes
-	fenceBytes = int(unsafe.Sizeof(keyspace.Key{})) + 8
-
-	// A group is rebuilt this full, in percent. More would have it rebuilt more often, and less would take more memory.
-	fill = 70
-	// filterBits for each key of a full group let about one in 18 absent keys through.
-	filterBits = 7
-)
-
-func (t *Tree) groupLeaves() int { return max(t.leafKeys/4, 2) }
 
 // A filter is a Bloom filter that keeps a key's four bits in one word.
 type filter []uint64
 
-func (f filter) place(key []byte, seed uint64) (word *uint64, mask uint64) {
-	h := seed + uint64(len(key))
-	for ; len(key) > 0; key = key[min(8, len(key)):] {
-		h = keyspace.Mix(h ^ wordOf(key))
-	}
-	return &f[h>>32*uint64(len(f))>>32], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63)
+// newFilter with 8 bits for each key lets about one in 30 absent keys through.
+func newFilter(bits int) filter {
+	f := slices.Grow(filter(nil), bits/64+1)
+	return f[:cap(f)]
 }
 
-// scratches are shared by all shards, and are not charged.
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
+func (c config) hash(key []byte) uint64 { return keyspace.Mix(xxhash.Sum64(key) ^ c.seed) }
 
-func getScratch() *scratch { return scratches.Get().(*scratch).reset() }
+func (f filter) word(hash uint64) *uint64 { return &f[hash>>32*uint64(len(f))>>32] }
 
-func (s *scratch) reset() *scratch {
-	s.entries, s.space = s.entries[:0], s.space[:0]
-	return s
+func maskOf(hash uint64) uint64 {
+	return 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
 }
 
-// newGroup packs entries, up to so many in a leaf.
-func (t *Tree) newGroup(entries []entry, leafKeys, room int) group {
-	g := group{filter: slices.Grow(filter(nil), room*filterBits/64+1), room: room}
-	g.filter = g.filter[:cap(g.filter)]
-	g.admit(entries, t.seed)
-	g.replace(0, 0, entries, leafKeys)
-	return g
-}
+func (f filter) add(hash uint64) { *f.word(hash) |= maskOf(hash) }
 
-// admit adds entries to the filter.
-func (g *group) admit(entries []entry, seed uint64) {
+func (f filter) mayHave(hash uint64) bool { return ^*f.word(hash)&maskOf(hash) == 0 }
+
+// newGroup packs ascending entries. Its inbox gets room for an eighth to a quarter as many: more would take memory, and less time.
+// The share is drawn at random, or all groups would be due together.
+func (c config) newGroup(entries []entry) *group {
+	n := len(entries)
+	g := &group{built: n, room: max(n/8+int(keyspace.Mix(wordOf(entries[n-1].key))%uint64(n/8+1)), c.leafKeys)}
+	g.filter, g.recent = newFilter(8*n), newFilter(4*g.room)
 	for _, e := range entries {
-		word, mask := g.filter.place(e.key, seed)
-		*word |= mask
+		g.filter.add(c.hash(e.key))
 	}
-	g.added += len(entries)
-}
-
-// replace puts leaves of entries in the place of those between two positions.
-func (g *group) replace(from, to int, entries []entry, leafKeys int) {
-	leaves, bounds := make([]leaf, 0, LeafKeys/2), make([]keyspace.Key, 0, LeafKeys/2)
+	leaves, bounds := make([]leaf, 0, LeafKeys), make([]keyspace.Key, 0, LeafKeys)
 	for ; len(entries) > 0; entries = entries[leaves[len(leaves)-1].n:] {
-		leaves, bounds = append(leaves, pack(entries, leafKeys)), append(bounds, keyspace.Bytes(entries[0].key))
+		leaves, bounds = append(leaves, pack(entries, c.leafKeys)), append(bounds, keyspace.Bytes(entries[0].key))
 	}
-	if from > 0 { // or the keys between the two bounds would belong to the leaf before
-		bounds[0] = g.fences.keys[from]
-	}
-	g.leaves = replaced(g.leaves, from, to, leaves)
-	g.fences.replace(from, to, bounds)
+	g.leaves, g.leavesTo = slices.Clone(leaves), 1<<64-1
+	g.fences.replace(0, 0, bounds)
 	g.measure()
+	return g
 }
 
 // measure works out what g knows about its leaves.
 func (g *group) measure() {
-	g.entries, g.maxCall, g.bytes = 0, 0, groupBytes+8*len(g.filter)+childBytes*cap(g.leaves)
+	const fenceBytes = int(unsafe.Sizeof(keyspace.Key{})) + 8
+	maxCall := uint64(0)
+	g.bytes = int(unsafe.Sizeof(*g)) + 2*fenceBytes + 8*(len(g.filter)+len(g.recent)) + cap(g.inbox) + (int(unsafe.Sizeof(leaf{}))+fenceBytes)*cap(g.leaves)
 	for i := range g.leaves {
 		l := &g.leaves[i]
-		g.entries, g.maxCall, g.bytes = g.entries+int(l.n), max(g.maxCall, l.maxCall), g.bytes+cap(l.data)
-		if l.longest != 8 { // its fence has a string
-			g.bytes += int(l.longest)
+		if maxCall, g.bytes = max(maxCall, l.maxCall), g.bytes+cap(l.data); l.longest > 8 {
+			g.bytes += int(l.longest) // its fence has a string
+		}
+	}
+	g.leavesTo = min(g.leavesTo, maxCall)
+}
+
+// inboxBytes is for long keys, as room is for short ones.
+const inboxBytes = 64 << 10
+
+// hasOutgrown reports whether the inbox has so many times what it should.
+func (g *group) hasOutgrown(times int) bool {
+	return g.added > times*g.room || len(g.inbox) > times*inboxBytes
+}
+
+func (g *group) isDue() bool { return g.hasOutgrown(1) || g.deadInLeaves || 4*g.lost > g.built }
+
+func appendEntry(inbox []byte, e entry) []byte {
+	return binary.AppendUvarint(append(binary.AppendUvarint(inbox, uint64(len(e.key))), e.key...), e.call)
+}
+
+// entriesOf yields those of an inbox whose calls are up to last.
+func entriesOf(inbox []byte, last uint64) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		for len(inbox) > 0 {
+			length, start := binary.Uvarint(inbox)
+			end := start + int(length)
+			call, size := binary.Uvarint(inbox[end:])
+			if call <= last && !yield(entry{inbox[start:end], call}) {
+				return
+			}
+			inbox = inbox[end+size:]
 		}
 	}
 }
 
-// own must come before a change.
-func (g *group) own() *group {
+func (g *group) setInbox(inbox []byte) { g.inbox, g.bytes = inbox, g.bytes+cap(inbox)-cap(g.inbox) }
+
+// share returns a copy of g that stays as it is.
+func (g *group) share() group {
+	g.shared = true
+	return *g
+}
+
+func (g *group) own() {
 	if g.shared {
-		g.fences, g.leaves, g.shared = g.fences.clone(), slices.Clone(g.leaves), false
-		for i := range g.leaves {
-			g.leaves[i].shared = true
-		}
+		g.leaves, g.shared = slices.Clone(g.leaves), false
+		g.setInbox(slices.Clone(g.inbox))
 	}
-	return g
+	g.version++
 }
 
-// insert adds the entries of s to one leaf. A few go in one by one, and more are merged with it.
-func (g *group) insert(li int, s *scratch, t *Tree) {
-	const few = 8
-	l, fresh := &g.leaves[li], s.entries
-	g.admit(fresh, t.seed)
-	for had := cap(l.data); len(fresh) <= few && l.insert(fresh[0], t.leafKeys); had = cap(l.data) {
-		g.entries, g.maxCall, g.bytes = g.entries+1, max(g.maxCall, l.maxCall), g.bytes+cap(l.data)-had
-		if fresh = fresh[1:]; len(fresh) == 0 {
-			return
-		}
+func (g *group) add(e entry, hash uint64) {
+	if g.deadInInbox {
+		g.removeFromInbox(nil)
 	}
-	start, from := len(s.entries), 0
-	follow, _ := l.seek(fresh[0].key)
-	for _, e := range fresh {
-		at := from
-		if from < int(l.n) {
-			at, _ = l.seek(e.key)
-		}
-		s.unpack(l, from, at)
-		s.entries, from = append(s.entries, e), at
-	}
-	s.unpack(l, from, int(l.n))
-	all, leafKeys := s.entries[start:], t.leafKeys
-	if follow < int(l.n) { // only keys that ascend leave full leaves behind
-		leaves := (len(all) + leafKeys - 1) / leafKeys
-		leafKeys = (len(all) + leaves - 1) / leaves
-	}
-	g.replace(li, li+1, all, leafKeys)
+	g.filter.add(hash)
+	g.recent.add(hash)
+	g.setInbox(appendEntry(g.inbox, e))
+	g.added, g.inboxTo = g.added+1, max(g.inboxTo, e.call)
 }
 
-// isMisshapen reports whether g has outgrown its filter, or wastes a quarter of its space.
-func (g *group) isMisshapen() bool { return g.added > g.room || 4*g.entries < 3*g.added }
+// removeFromInbox takes out the dead entries, and some ascending ones.
+func (g *group) removeFromInbox(gone []entry) {
+	g.own()
+	rest, last := g.inbox[:0], uint64(0)
+	for e := range entriesOf(g.inbox, g.inboxTo) {
+		if _, goes := slices.BinarySearchFunc(gone, e, byKey); !goes {
+			rest, last = appendEntry(rest, e), max(last, e.call)
+		}
+	}
+	g.inbox, g.inboxTo, g.deadInInbox = rest, last, false
+}
 
-// tidy sweeps or rebuilds one group, and reports false if none needs that.
-func (t *Tree) tidy() bool {
-	for ; t.tidyFrom < len(t.groups); t.tidyFrom++ {
-		switch g := &t.groups[t.tidyFrom]; {
-		case g.isMisshapen():
-			t.rebuild(t.tidyFrom)
-			return true
-		case g.dirty:
-			had := g.own().bytes
-			for i := range g.leaves {
-				if g.leaves[i].dirty {
-					g.leaves[i].sweep()
+// inLeaf returns the position of a live key in l, which is a leaf of g.
+func (g *group) inLeaf(l *leaf, key []byte) (at int, found bool) {
+	at, found = l.seek(key)
+	return at, found && l.isLive(at, g.leavesTo)
+}
+
+// find returns the call of a key that belongs in the leaf l.
+func (g *group) find(l *leaf, key []byte, hash uint64) (call uint64, found bool) {
+	if at, found := g.inLeaf(l, key); found {
+		return l.call(at), true
+	}
+	if !g.recent.mayHave(hash) {
+		return 0, false
+	}
+	for e := range entriesOf(g.inbox, g.inboxTo) {
+		if bytes.Equal(e.key, key) {
+			return e.call, true
+		}
+	}
+	return 0, false
+}
+
+// delete takes out some ascending keys. It uses up the entries that it is given for them.
+func (g *group) delete(keys []keyspace.Key, entries []entry) {
+	g.own()
+	others, lowered := entries[:0], false
+	for i, e := range entries {
+		l := &g.leaves[g.fences.child(keys[i])]
+		if at, found := g.inLeaf(l, e.key); found {
+			g.lost, lowered = g.lost+1, lowered || l.maxCall >= g.leavesTo
+			l.delete(at)
+		} else {
+			others = append(others, e)
+		}
+	}
+	if len(others) > 0 {
+		g.removeFromInbox(others)
+	}
+	if lowered {
+		g.measure()
+	}
+}
+
+// A query is the keys from lo to hi whose calls are from first to last.
+type query struct {
+	keyspace.Range
+	lo, hi      []byte
+	first, last uint64
+}
+
+// scan yields the keys of g that q asks for, ascending, or with a step of -1 descending.
+func (g *group) scan(q *query, step int, yield func(keyspace.Key, uint64) bool) bool {
+	var fresh []entry
+	for e := range entriesOf(g.inbox, min(q.last, g.inboxTo)) {
+		if e.call >= q.first && bytes.Compare(q.lo, e.key) <= 0 && bytes.Compare(e.key, q.hi) <= 0 {
+			fresh = append(fresh, e)
+		}
+	}
+	// Most scans stop at the first key, so the rest are sorted only when they are needed.
+	before, sorted := func(a, b entry) int { return step * byKey(a, b) }, false
+	var next keyspace.Key
+	if len(fresh) > 0 {
+		next = keyspace.Bytes(slices.MinFunc(fresh, before).key)
+	}
+	yieldFresh := func(until *keyspace.Key) bool {
+		for len(fresh) > 0 && (until == nil || step*next.Compare(*until) < 0) {
+			if !sorted {
+				slices.SortFunc(fresh, before)
+			}
+			if sorted = true; !yield(next, fresh[0].call) {
+				return false
+			}
+			if fresh = fresh[1:]; len(fresh) > 0 {
+				next = keyspace.Bytes(fresh[0].key)
+			}
+		}
+		return true
+	}
+	for li := range between(g.fences.child(q.Lo), g.fences.child(q.Hi)+1, step) {
+		l := &g.leaves[li]
+		last := min(q.last, g.leavesTo, l.maxCall)
+		if max(q.first, l.minCall) > last {
+			continue
+		}
+		from, _ := l.seek(q.lo)
+		to, found := l.seek(q.hi)
+		if found {
+			to++
+		}
+		for i := range between(from, to, step) {
+			if call := l.call(i); q.first <= call && l.isLive(i, last) {
+				if k := l.key(i); !yieldFresh(&k) || !yield(k, call) {
+					return false
 				}
 			}
-			g.dirty = false
-			g.measure()
-			t.noteChange(t.tidyFrom, had)
-			return true
 		}
 	}
-	return false
+	return yieldFresh(nil)
 }
 
-// rebuild packs a group anew, into as many as it needs. A small one takes in a small neighbour.
-func (t *Tree) rebuild(gi int) {
-	leafKeys := max(t.leafKeys*fill/100, 2)
-	most, end := leafKeys*t.groupLeaves(), gi+1
-	if gi > 0 && t.groups[gi-1].entries+t.groups[gi].entries <= most {
-		gi--
-	}
-	s := getScratch()
-	defer scratches.Put(s)
-	for i := gi; i < end; i++ {
-		for li := range t.groups[i].leaves {
-			l := &t.groups[i].leaves[li]
-			s.unpack(l, 0, int(l.n))
+// between yields the numbers that are at least from and below to, ascending, or with a step of -1 descending.
+func between(from, to, step int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		i := from
+		if step < 0 {
+			i = to - 1
+		}
+		for ; from <= i && i < to && yield(i); i += step {
 		}
 	}
-	var groups []group
-	for entries, left := s.entries, (len(s.entries)+most-1)/most; left > 0; left-- {
-		n := len(entries) / left
-		groups, entries = append(groups, t.newGroup(entries[:n], leafKeys, n*100/fill+leafKeys)), entries[n:]
-	}
-	t.replace(gi, end, groups)
-}
-
-// replace puts tidy groups in the place of those between two positions.
-func (t *Tree) replace(from, to int, groups []group) {
-	bounds := make([]keyspace.Key, len(groups))
-	for i := range groups {
-		bounds[i], t.bytes = groups[i].fences.keys[0], t.bytes+groups[i].bytes
-	}
-	for i := from; i < to; i++ {
-		t.bytes -= t.groups[i].bytes
-	}
-	t.groups, t.tidyFrom = replaced(t.groups, from, to, groups), min(t.tidyFrom, from)
-	t.fences.replace(from, to, bounds)
 }

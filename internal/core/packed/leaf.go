@@ -2,18 +2,26 @@ package packed
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/prefetch"
 )
 
 // An entry is a key and its call, unpacked.
 type entry struct {
 	key  []byte
 	call uint64
+}
+
+func byKey(a, b entry) int {
+	if x, y := wordOf(a.key), wordOf(b.key); x != y {
+		return cmp.Compare(x, y)
+	}
+	return bytes.Compare(a.key, b.key)
 }
 
 // A leaf is ascending entries of one width, so a search decodes nothing. Its data is 8 spare bytes, the prefix of all keys, and for each:
@@ -26,21 +34,18 @@ type entry struct {
 // Each number has as few bytes as the largest needs. So one integer in ten takes two bytes, and its call up to three.
 type leaf struct {
 	data    []byte
+	deleted [LeafKeys / 64]uint64 // a bit for each entry, since data is never written again
 	base    uint64
 	minCall uint64 // no entry has a lower one
-	maxCall uint64 // an entry with a higher one is dead
-
-	scale float32 // from a word to about its place among the entries, from 0 to 1
+	maxCall uint64 // nor a higher one
 
 	prefix, tail, longest          uint16
 	n                              uint8
 	wordSize, lengthSize, callSize uint8
-	dirty                          bool // it may have dead entries
-	shared                         bool // a clone may be reading data
 }
 
-// The spare bytes let any number be read as the 8 bytes that end with it. The bound on bytes is that of an insertion's copying.
-const spare, leafBytes = 8, 4096
+// The spare bytes let any number be read as the 8 bytes that end with it. The bound on bytes limits what one long key wastes.
+const spare, leafBytes = 8, 8192
 
 // A prefix costs a search one more cache miss. The base does as well for a short one.
 const shortestPrefix = 5
@@ -56,19 +61,24 @@ func wordOf(b []byte) uint64 {
 	return binary.BigEndian.Uint64(word[:])
 }
 
-// pack returns a leaf of as many of the first entries as fit, and at most of most.
+// pack returns a leaf of some of the first entries, at most of most.
+// Unless it takes all, it takes as many as fill one of the heap's sizes, which are up to an eighth apart.
 func pack(entries []entry, most int) leaf {
-	for entries = entries[:min(len(entries), most)]; ; entries = entries[:(len(entries)+1)/2] {
-		l := layOut(entries)
-		if size := l.offset(len(entries)); size <= leafBytes || len(entries) <= 2 {
-			l.data = slices.Grow(l.data, size)[:size]
-			copy(l.data[spare:], entries[0].key[:l.prefix])
-			for i, e := range entries {
-				l.write(i, e)
-			}
-			return l
-		}
+	n := min(len(entries), most)
+	l := layOut(entries[:n])
+	for n > 2 && l.offset(n) > leafBytes {
+		n /= 2
+		l = layOut(entries[:n])
 	}
+	var data []byte
+	if n < len(entries) && n > 16 {
+		data = slices.Grow(data, l.offset(n*7/8))
+		n = min(n, (cap(data)-l.offset(0))/max(l.stride(), 1))
+		l = layOut(entries[:n])
+	}
+	l.data = slices.Grow(data, l.offset(n))[:l.offset(n)]
+	l.write(entries[:n])
+	return l
 }
 
 func layOut(entries []entry) leaf {
@@ -81,15 +91,11 @@ func layOut(entries []entry) leaf {
 		}
 	}
 	// The prefix leaves a whole word, or the word would end in zeros that take space.
-	for most := min(len(first), len(last), int(l.longest)-8); int(l.prefix) < most && first[l.prefix] == last[l.prefix]; {
-		l.prefix++
-	}
-	if l.prefix < shortestPrefix {
-		l.prefix = 0
+	if most := min(len(first), len(last), int(l.longest)-8); most >= shortestPrefix && bytes.Equal(first[:shortestPrefix], last[:shortestPrefix]) {
+		l.prefix = uint16(sort.Search(most, func(i int) bool { return !bytes.Equal(first[:i+1], last[:i+1]) }))
 	}
 	l.base, l.tail = wordOf(first[l.prefix:]), max(l.longest-l.prefix, 8)-8
-	span := wordOf(last[l.prefix:]) - l.base
-	l.wordSize, l.callSize, l.scale = sizeOf(span), sizeOf(l.maxCall-l.minCall), 1/(1+float32(span))
+	l.wordSize, l.callSize = sizeOf(wordOf(last[l.prefix:])-l.base), sizeOf(l.maxCall-l.minCall)
 	return l
 }
 
@@ -127,37 +133,25 @@ func (l *leaf) key(i int) keyspace.Key {
 }
 
 // write goes backwards, since each number also overwrites the bytes before it.
-func (l *leaf) write(i int, e entry) {
-	b, rest := l.data[l.offset(i)-8:l.offset(i+1)], e.key[l.prefix:]
-	before := binary.BigEndian.Uint64(b)
-	binary.BigEndian.PutUint64(b[len(b)-8:], e.call-l.minCall)
-	binary.BigEndian.PutUint64(b[len(b)-8-int(l.callSize):], uint64(len(e.key)))
-	if tail := b[8+l.wordSize:][:l.tail]; len(tail) > 0 {
-		clear(tail[copy(tail, rest[min(8, len(rest)):]):])
+func (l *leaf) write(entries []entry) {
+	end, stride := len(l.data), l.stride()
+	for _, e := range slices.Backward(entries) {
+		b, rest := l.data[end-stride-8:end], e.key[l.prefix:]
+		binary.BigEndian.PutUint64(b[stride:], e.call-l.minCall)
+		if l.lengthSize > 0 {
+			binary.BigEndian.PutUint64(b[stride-int(l.callSize):], uint64(len(e.key)))
+			clear(b[8+l.wordSize:][:l.tail])
+		}
+		if len(rest) > 8 {
+			copy(b[8+l.wordSize:], rest[8:])
+		}
+		binary.BigEndian.PutUint64(b[l.wordSize:], wordOf(rest)-l.base)
+		end -= stride
 	}
-	binary.BigEndian.PutUint64(b[l.wordSize:], wordOf(rest)-l.base)
-	binary.BigEndian.PutUint64(b, before)
+	copy(l.data[spare:], entries[0].key[:l.prefix])
 }
 
-// near returns the positions between which a word lies, if the words are spread evenly.
-func (l *leaf) near(word uint64) (from, to int) {
-	const slack = 8
-	guess := int(min(float32(word)*l.scale, 1) * float32(l.n))
-	return max(guess-slack, 0), min(guess+slack, int(l.n))
-}
-
-// fetch begins to load the entries where k likely is, and for an insertion those that it moves.
-func (l *leaf) fetch(k []byte, toInsert bool) {
-	from, to := l.near(wordOf(k[min(len(k), int(l.prefix)):]) - l.base)
-	if toInsert {
-		to = int(l.n)
-	}
-	for part := range slices.Chunk(l.data[l.offset(from):l.offset(to)], 256) {
-		prefetch.Slice(part)
-	}
-}
-
-// seek returns the first position whose key is not below k. The entry there may be dead.
+// seek returns the first position whose key is not below k.
 func (l *leaf) seek(k []byte) (at int, found bool) {
 	switch order := bytes.Compare(k[:min(len(k), int(l.prefix))], l.data[spare:spare+l.prefix]); {
 	case order > 0:
@@ -167,89 +161,29 @@ func (l *leaf) seek(k []byte) (at int, found bool) {
 	}
 	word, first, stride := wordOf(k[l.prefix:])-l.base, l.offset(0)+int(l.wordSize), l.stride()
 	var space [64]byte
-	from, to := l.near(word)
-	for end := int(l.n); at < end; {
-		mid := (at + end) / 2
-		if lo, hi := max(at, from), min(end, to); lo < hi {
-			mid = (lo + hi) / 2
+	return sort.Find(int(l.n), func(i int) int {
+		if own := l.number(first+i*stride, l.wordSize); own != word {
+			return cmp.Compare(word, own)
 		}
-		own := l.number(first+mid*stride, l.wordSize)
-		below := own < word
-		if own == word {
-			order := bytes.Compare(l.appendKey(space[:0], mid), k)
-			if below = order < 0; order == 0 {
-				return mid, true
-			}
-		}
-		if below {
-			at = mid + 1
-		} else {
-			end = mid
-		}
-	}
-	return at, false
+		return bytes.Compare(k, l.appendKey(space[:0], i))
+	})
 }
 
-// insert reports false, and changes nothing, if the leaf would have to be packed anew.
-func (l *leaf) insert(e entry, most int) bool {
-	stride, had := l.stride(), len(l.data)
-	hasRoom := int(l.n) < most && had+stride <= leafBytes && !l.dirty
-	lengthFits := len(e.key) == int(l.longest) || l.lengthSize > 0 && len(e.key) < int(l.longest)
-	if !hasRoom || !lengthFits || !bytes.HasPrefix(e.key, l.data[spare:spare+l.prefix]) {
-		return false
-	}
-	if word := wordOf(e.key[l.prefix:]); word < l.base || sizeOf(word-l.base) > l.wordSize || e.call < l.minCall || sizeOf(e.call-l.minCall) > l.callSize {
-		return false
-	}
-	at, _ := l.seek(e.key)
-	if had+stride > cap(l.data) || l.shared { // to the heap's next size, where append would double it
-		l.data, l.shared = append(slices.Grow([]byte(nil), had+stride), l.data...), false
-	}
-	l.data = l.data[:had+stride]
-	copy(l.data[l.offset(at+1):], l.data[l.offset(at):had])
-	l.write(at, e)
-	l.n, l.maxCall = l.n+1, max(l.maxCall, e.call)
-	return true
-}
+func (l *leaf) isDeleted(i int) bool { return l.deleted[i/64]>>(i%64)&1 != 0 }
 
-// sweep takes out the dead entries, and those at some ascending positions.
-func (l *leaf) sweep(gone ...int) {
-	if l.shared {
-		l.data, l.shared = slices.Clone(l.data), false
+// delete keeps maxCall tight. A range that absorbs keys in slices would otherwise scan all earlier leaves again for each.
+func (l *leaf) delete(at int) {
+	if l.deleted[at/64] |= 1 << (at % 64); l.call(at) < l.maxCall {
+		return
 	}
-	n, stride, maxCall := int(l.n), l.stride(), l.minCall
-	end, stays := l.offset(0), l.offset(0) // the entries before end are in place, and those from stays on have yet to move there
-	for i, at := 0, end; i < n; i, at = i+1, at+stride {
-		if call := l.minCall + l.number(at+stride, l.callSize); len(gone) > 0 && gone[0] == i {
-			gone = gone[1:]
-		} else if call <= l.maxCall {
-			maxCall = max(maxCall, call)
-			continue
-		}
-		end += copy(l.data[end:], l.data[stays:at])
-		l.n, stays = l.n-1, at+stride
-	}
-	l.data, l.maxCall, l.dirty = append(l.data[:end], l.data[stays:]...), maxCall, false
-}
-
-// A scratch is unpacked entries, and the space of their keys.
-type scratch struct {
-	entries []entry
-	space   []byte
-}
-
-func (s *scratch) add(k keyspace.Key, call uint64) {
-	start := len(s.space)
-	s.space = k.Append(s.space)
-	s.entries = append(s.entries, entry{s.space[start:], call})
-}
-
-// unpack adds the live entries of l between two positions.
-func (s *scratch) unpack(l *leaf, from, to int) {
-	for i := from; i < to; i++ {
-		if call, start := l.call(i), len(s.space); call <= l.maxCall {
-			s.space = l.appendKey(s.space, i)
-			s.entries = append(s.entries, entry{s.space[start:], call})
+	had := l.maxCall
+	l.maxCall = l.minCall
+	for i := int(l.n) - 1; i >= 0 && l.maxCall < had; i-- {
+		if !l.isDeleted(i) {
+			l.maxCall = max(l.maxCall, l.call(i))
 		}
 	}
 }
+
+// isLive reports whether entry i is neither deleted, nor of a call after last.
+func (l *leaf) isLive(i int, last uint64) bool { return !l.isDeleted(i) && l.call(i) <= last }

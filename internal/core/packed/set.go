@@ -3,15 +3,15 @@
 // A [Set] has a [Tree] for each mode. An entry of a tree is a key, and the number of the call that took it.
 //
 //	tree    the lowest key of each group
-//	group   the lowest key of each of some 32 leaves, and a Bloom filter of all their keys
+//	group   up to 32 leaves, an inbox for the keys that have come since, and a Bloom filter of them all
 //	leaf    up to 128 entries of one width, without the bytes that they share
 //
 // # Rules
 //
-//  1. A rollback looks at no key. It lowers the highest call of each leaf, and the entries above that are dead.
-//  2. The counts are exact at once all the same, because ledgers have them for each call.
-//  3. What can wait is left to [Set.Tidy]: to sweep out dead entries, and to rebuild a group that has grown or shrunk.
-//  4. A clone shares groups and leaves with its tree, which copies each before it first changes it.
+//  1. A new key is appended to its group's inbox. To put it in its leaf would take three times as long, in cache misses.
+//  2. A rollback looks at no key. It lowers the last call of each group, and the entries above that are dead.
+//  3. The counts are exact at once all the same, because ledgers have them for each call.
+//  4. A group with a full inbox, dead entries or many deleted ones is due for a [Rebuild], which needs no access to the set while it runs.
 //
 // journal/packed-holdings.md has the floor, and the designs that lost.
 package packed
@@ -38,7 +38,7 @@ type Set struct {
 func NewSet(leafKeys int, seed uint64) *Set {
 	s := new(Set)
 	for m := range s.trees {
-		s.trees[m] = Tree{leafKeys: leafKeys, seed: seed}
+		s.trees[m] = Tree{config: config{leafKeys, seed}}
 	}
 	return s
 }
@@ -61,29 +61,27 @@ func (s *Set) Bytes() int64 {
 	return int64(bytes)
 }
 
-// Insert adds ascending keys that s lacks in the mode, each with its call. It reports whether s has any of them in another mode.
-func (s *Set) Insert(mode keyspace.Mode, keys []keyspace.Key, calls []uint64) (doubled bool) {
-	s.In(mode).insert(keys, calls)
-	return s.count(mode.Index(), keys, calls, 1)
+// Insert adds the ascending keys of a call, which s must lack in the mode. It reports whether s has any of them in another mode.
+func (s *Set) Insert(mode keyspace.Mode, keys []keyspace.Key, call uint64) (doubled bool) {
+	s.In(mode).add(keys, call)
+	s.entries[mode.Index()].add(call, len(keys))
+	return s.rank(mode.Index(), keys, func(int) uint64 { return call }, 1)
 }
 
-// Delete is the inverse of Insert.
+// Delete takes out ascending keys that s has in the mode, given their calls.
 func (s *Set) Delete(mode keyspace.Mode, keys []keyspace.Key, calls []uint64) {
 	s.In(mode).delete(keys)
-	s.count(mode.Index(), keys, calls, -1)
+	for _, call := range calls {
+		s.entries[mode.Index()].add(call, -1)
+	}
+	s.rank(mode.Index(), keys, func(i int) uint64 { return calls[i] }, -1)
 }
 
 // A takers has one more than the call that took a key in each mode, or 0.
 type takers [keyspace.NumModes]uint64
 
-// count adds entries of the mode with Index m to the ledgers, n times.
-func (s *Set) count(m int, keys []keyspace.Key, calls []uint64, n int) (doubled bool) {
-	for from, to := 0, 1; from < len(calls); to++ {
-		if to == len(calls) || calls[to] != calls[from] {
-			s.entries[m].add(calls[from], n*(to-from))
-			from = to
-		}
-	}
+// rank keeps outranked up to date when keys come to the mode with Index m, or with an n of -1 leave it. It reports whether any is in another mode.
+func (s *Set) rank(m int, keys []keyspace.Key, callOf func(i int) uint64, n int) (doubled bool) {
 	var others []takers
 	for o := range s.trees {
 		if o == m {
@@ -98,7 +96,7 @@ func (s *Set) count(m int, keys []keyspace.Key, calls []uint64, n int) (doubled 
 	}
 	for i, without := range others {
 		with := without
-		with[m] = calls[i] + 1
+		with[m] = callOf(i) + 1
 		if n < 0 {
 			with, without = without, with
 		}
@@ -133,13 +131,21 @@ func (s *Set) Rollback(last uint64) {
 // Clear deletes all entries in a mode. Their keys must be in no weaker mode, unless that is cleared too.
 func (s *Set) Clear(mode keyspace.Mode) {
 	m := mode.Index()
-	s.trees[m], s.entries[m], s.outranked[m] = Tree{leafKeys: s.trees[m].leafKeys, seed: s.trees[m].seed}, ledger{}, ledger{}
+	s.trees[m], s.entries[m], s.outranked[m] = Tree{config: s.trees[m].config}, ledger{}, ledger{}
 }
 
-// Tidy does one piece of what has been put off, and reports whether there was any. A piece is at most some thousands of keys.
-func (s *Set) Tidy() bool {
+// NextRebuild returns one that is due, or nil. Its Run and then its Finish must follow.
+func (s *Set) NextRebuild() (r *Rebuild) {
+	for m := 0; m < len(s.trees) && r == nil; m++ {
+		r = s.trees[m].nextRebuild()
+	}
+	return r
+}
+
+// MayBeDue is false if NextRebuild would return nil.
+func (s *Set) MayBeDue() bool {
 	for m := range s.trees {
-		if s.trees[m].tidy() {
+		if len(s.trees[m].due) > 0 {
 			return true
 		}
 	}

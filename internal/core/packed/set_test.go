@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -19,11 +20,13 @@ type naive map[keyspace.Key]uint64
 func (n naive) sorted() []keyspace.Key { return slices.SortedFunc(maps.Keys(n), keyspace.Key.Compare) }
 
 type model struct {
-	set    *Set
-	want   [keyspace.NumModes]naive
-	pool   []keyspace.Key // ascending
-	call   uint64
-	clones map[*Tree]naive
+	set     *Set
+	want    [keyspace.NumModes]naive
+	pool    []keyspace.Key // ascending
+	call    uint64
+	images  map[*Image]naive
+	begun   []*Rebuild
+	running sync.WaitGroup
 }
 
 // drawPool returns keys of one kind or several: close and distant integers, short keys, zeros at the end, long prefixes and long tails.
@@ -64,13 +67,11 @@ func (m *model) insert(t *rapid.T) {
 	n := m.want[mode.Index()]
 	keys, doubled := m.some(t, n, false), false
 	m.call += rapid.SampledFrom([]uint64{0, 1, 1, 300, 1 << 40}).Draw(t, "step")
-	calls, spread := make([]uint64, len(keys)), rapid.SampledFrom([]uint64{1, 1, 5, 1000}).Draw(t, "spread")
-	for i, k := range keys {
+	for _, k := range keys {
 		doubled = doubled || slices.ContainsFunc(m.want[:], func(o naive) bool { _, has := o[k]; return has })
-		calls[i] = m.call - min(keyspace.Mix(uint64(i))%spread, m.call)
-		n[k] = calls[i]
+		n[k] = m.call
 	}
-	if len(keys) > 0 && m.set.Insert(mode, keys, calls) != doubled {
+	if len(keys) > 0 && m.set.Insert(mode, keys, m.call) != doubled {
 		t.Fatalf("doubled is not %v", doubled)
 	}
 }
@@ -103,16 +104,60 @@ func (m *model) other(t *rapid.T) {
 		}
 	case 2:
 		mode := drawMode(t)
-		m.clones[m.set.In(mode).Clone()] = maps.Clone(m.want[mode.Index()])
+		m.images[m.set.In(mode).Image()] = maps.Clone(m.want[mode.Index()])
 	case 3:
 		for _, mode := range keyspace.Modes[:rapid.IntRange(0, 2).Draw(t, "modes")] {
 			m.set.Clear(mode)
 			clear(m.want[mode.Index()])
 		}
 	case 4, 5:
-		m.set.Tidy()
+		if r := m.set.NextRebuild(); r != nil {
+			m.begun = append(m.begun, r)
+			m.running.Go(r.Run)
+		}
 	default:
-		for m.set.Tidy() {
+		m.running.Wait()
+		for _, r := range m.begun {
+			r.Finish()
+		}
+		m.begun = nil
+	}
+}
+
+func load(t *rapid.T, s *Set, mode keyspace.Mode, image *Image) {
+	for piece := image.Next(); piece != nil; piece = image.Next() {
+		if _, ok := s.Load(mode, piece[:len(piece)-1]); ok {
+			t.Fatal("a piece that is cut short is loaded")
+		}
+		if _, ok := s.Load(mode, piece); !ok {
+			t.Fatal("a piece is refused")
+		}
+		if _, ok := s.Load(mode, piece); ok {
+			t.Fatal("a piece is loaded twice")
+		}
+	}
+}
+
+// move goes on with a copy of the set.
+func (m *model) move(t *rapid.T) {
+	if rapid.IntRange(0, 3).Draw(t, "moves") > 0 {
+		return
+	}
+	copied := NewSet(m.set.trees[0].leafKeys, 2)
+	for _, mode := range keyspace.Modes {
+		load(t, copied, mode, m.set.In(mode).Image())
+	}
+	m.set, m.begun = copied, nil
+}
+
+func (m *model) rebuildAll(t *rapid.T) {
+	for r := m.set.NextRebuild(); r != nil; r = m.set.NextRebuild() {
+		r.Run()
+		r.Finish()
+	}
+	for i := range m.set.trees {
+		if len(m.begun) == 0 && slices.ContainsFunc(m.set.trees[i].groups, (*group).isDue) {
+			t.Fatal("a rebuild is forgotten")
 		}
 	}
 }
@@ -150,15 +195,7 @@ func (m *model) checkTree(t *rapid.T, tree *Tree, n naive) {
 	if len(n) == 0 {
 		return
 	}
-	all, list := n.sorted(), tree.List()
-	if bounds := tree.Bounds(); bounds != (keyspace.Range{Lo: all[0], Hi: all[len(all)-1]}) || list.Len() != len(all) {
-		t.Fatalf("%d keys are listed in %v, for %v", list.Len(), bounds, all)
-	}
-	for i, k := range all {
-		if list.At(i) != k {
-			t.Fatalf("key %d is %v, and not %v", i, list.At(i), k)
-		}
-	}
+	all := n.sorted()
 	for _, k := range tree.Sample(nil, 4) {
 		if _, has := n[k]; !has {
 			t.Fatalf("%v is sampled", k)
@@ -166,6 +203,10 @@ func (m *model) checkTree(t *rapid.T, tree *Tree, n naive) {
 	}
 	lo := rapid.IntRange(0, len(m.pool)-1).Draw(t, "lo")
 	r := keyspace.Range{Lo: m.pool[lo], Hi: rapid.SampledFrom(m.pool[lo:]).Draw(t, "hi")}
+	inside := slices.DeleteFunc(slices.Clone(all), func(k keyspace.Key) bool { return !r.Contains(k) })
+	if bounds, any := tree.Bounds(r); any != (len(inside) > 0) || any && bounds != (keyspace.Range{Lo: inside[0], Hi: inside[len(inside)-1]}) {
+		t.Fatalf("%v are the bounds of %v", bounds, inside)
+	}
 	first, last := rapid.SampledFrom([]uint64{0, m.aCall(t)}).Draw(t, "first"), rapid.SampledFrom([]uint64{math.MaxUint64, m.aCall(t)}).Draw(t, "last")
 	want := slices.DeleteFunc(all, func(k keyspace.Key) bool { return !r.Contains(k) || n[k] < first || n[k] > last })
 	for k, call := range tree.Scan(r, first, last) {
@@ -181,17 +222,19 @@ func (m *model) checkTree(t *rapid.T, tree *Tree, n naive) {
 
 func TestSetFollowsTheNaiveModel(t *testing.T) {
 	suite.Check(t, 1, func(t *rapid.T) {
-		m := &model{set: NewSet(rapid.SampledFrom([]int{2, 5, 16, LeafKeys}).Draw(t, "leaf"), 1), pool: drawPool(t), clones: map[*Tree]naive{}}
+		m := &model{set: NewSet(rapid.SampledFrom([]int{2, 5, 16, LeafKeys}).Draw(t, "leaf"), 1), pool: drawPool(t), images: map[*Image]naive{}}
 		for i := range m.want {
 			m.want[i] = naive{}
 		}
 		for range 3 {
-			t.Repeat(map[string]func(*rapid.T){"insert": m.insert, "insert 2": m.insert, "delete": m.delete, "other": m.other, "": m.check})
+			t.Repeat(map[string]func(*rapid.T){"insert": m.insert, "insert 2": m.insert, "delete": m.delete, "other": m.other, "other 2": m.other, "rebuild": m.rebuildAll, "move": m.move, "": m.check})
 		}
-		for clone, want := range m.clones {
-			found := maps.Collect(clone.Scan(keyspace.AllKeys, 0, math.MaxUint64))
+		for image, want := range m.images {
+			copied := NewSet(LeafKeys, 2)
+			load(t, copied, keyspace.Shared, image)
+			found := maps.Collect(copied.In(keyspace.Shared).Scan(keyspace.AllKeys, 0, math.MaxUint64))
 			if !maps.Equal(found, want) {
-				t.Fatalf("a clone has %v, and not %v", found, want)
+				t.Fatalf("an image has %v, and not %v", found, want)
 			}
 		}
 	})
