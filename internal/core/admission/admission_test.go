@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -82,8 +83,14 @@ func TestASurgeLeavesASmallPile(t *testing.T) {
 	for _, peak := range []int{1000, 50_000} { // at the lower peak the room for a burst never fills
 		for _, times := range []int{2, 5} {
 			c := newClient(DefaultMaxOpen, DefaultBurst)
-			if c.run(8*time.Second, times*peak, peak); len(c.pile) > peak/8 || len(c.pile) < peak/20 {
-				t.Errorf("%d times a peak of %d leaves %d calls", times, peak, len(c.pile))
+			c.run(8*time.Second, times*peak, peak)
+			var piles []int
+			for range 16 {
+				c.run(period, times*peak, peak)
+				piles = append(piles, len(c.pile))
+			}
+			if slices.Min(piles) > peak/8 || slices.Min(piles) < peak/20 || slices.Max(piles) > peak/8+times*peak/5 { // a probe lets one period's callers in
+				t.Errorf("%d times a peak of %d leaves %v calls", times, peak, piles)
 			}
 		}
 	}
@@ -94,6 +101,23 @@ func TestAFixedNumberOfCallersIsNoSurge(t *testing.T) {
 	c.pile = c.begin(DefaultBurst/2, 1)
 	if refused := c.run(time.Minute, 500, 500); refused > 0 {
 		t.Errorf("%d were refused", refused)
+	}
+}
+
+// Every worker that is not in the pile tries to begin once in 10 ms.
+func TestASurgeEndsForAFixedNumberOfWorkers(t *testing.T) {
+	const workers, peak = DefaultBurst * 9 / 10, 50_000
+	c := newClient(DefaultMaxOpen, DefaultBurst)
+	work := func(length time.Duration) (refused int) {
+		for range length / (10 * time.Millisecond) {
+			refused += c.run(10*time.Millisecond, 100*max(workers-len(c.pile), 0), peak)
+		}
+		return refused
+	}
+	c.run(2*time.Second, 3*peak, peak)
+	work(4 * time.Second)
+	if refused := work(5 * time.Second); refused > 0 {
+		t.Errorf("%d were refused, long after the surge", refused)
 	}
 }
 
