@@ -59,7 +59,7 @@ Without backlogs, `rough-night`'s p99 elsewhere was 30 to 51 ms and not 4 to 22,
 - **Spinning callers pause.** They were first let in to wait, as before. Each then packed its keys, timed out and was released through the driver, and at three times the peak 12 to 23% committed. With a pause 78% did, on the machine that had given 22%.
   A pause that only a timer ended left the client idle: 5,000 such callers took 33 s, where they now take under one.
 - **A surge tries the usual room again, for one period in fifteen.** After a surge of 2 s, 9,000 fixed workers who retried after 10 ms overflowed the small room for ever, and 38,000 a second committed where 60,000 had.
-  The surge now ends unless the pile grows by a third as many as had been refused. Trying every 1.6 s gave 106% and 68% at twice and three times the peak, and trying every 3 s gave 69% at three times, in single runs on a busy machine. Workers who wait over 70 ms before they retry look like new callers, and can still keep the room small. The figures below are from before this.
+  The surge now ends unless the pile grows by a third as many as had been refused. Trying every 1.6 s gave 106% and 68% at twice and three times the peak, and trying every 3 s gave 69% at three times, in single runs on a busy machine. Two more there gave 66% without it and 102% with it, so its cost is lost in the noise. Workers who wait over 70 ms before they retry look like new callers, and can still keep the room small. The figures below are from before this.
 - **The stream has a lobby.** The gateway started every call at once, and then had 2,000 transactions open for as long as the load lasted. A mark is now answered only once the calls before it have left the lobby, so the pile stays with the caller.
   At twice the closed loop's peak 60 to 68% committed before, and 72 to 80% afterwards. At three times it was 46 to 70%, and is 65 to 76%. A profile of the surge now differs little from one of the peak.
 
