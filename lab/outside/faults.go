@@ -23,14 +23,32 @@ func (w *world) record(f Fault) {
 // fault does harm, waits until the cluster is well, and records both.
 func (w *world) fault(f Fault, harm func()) {
 	w.logf("%s", f.Name)
+	var before status
+	if f.Shards != nil {
+		before, _ = w.status()
+	}
 	f.T0 = now()
 	defer func() { w.record(f) }()
 	harm()
 	f.Healed = now()
 	if w.logf("  ended"); f.Lives == nil {
-		w.well()
+		after := w.well()
 		w.logf("  well")
+		for shard := range shards {
+			if before.owner(shard) != after.owner(shard) {
+				f.Moved = append(f.Moved, shard)
+			}
+		}
 	}
+}
+
+func (st status) owner(shard int) string {
+	for _, n := range st.Nodes {
+		if slices.Contains(n.Shards, shard) {
+			return n.Name
+		}
+	}
+	return ""
 }
 
 // losing names a fault that may cost a node its shards, and nobody else anything.
