@@ -21,6 +21,7 @@ type Closure struct {
 	Asked     int64    // when Recover was called, or first called if it has failed since
 	Reopen    int64    // when the function returned
 	Recovered []string // the names that it locked again, or found whole
+	Failed    bool     // the function returned an error, so the cluster stayed closed
 }
 
 type database struct {
@@ -77,7 +78,7 @@ func withClient(f func(*rowlock.Client)) {
 	}
 }
 
-// transact prepares a transaction, leaves it undecided and without a client for up to 25 s, and then releases it.
+// transact prepares a transaction, leaves it undecided and without a client for up to 40 s, and then releases it.
 func (db *database) transact(r *rand.Rand, name string, row int) {
 	rows, isPrepared := []Req{ledgerRow(row, 0), ledgerRow(row, 5)}[:1+r.IntN(2)], false
 	withClient(func(c *rowlock.Client) {
@@ -91,7 +92,7 @@ func (db *database) transact(r *rand.Rand, name string, row int) {
 		db.mu.Lock()
 		db.undecided[name] = rows
 		db.mu.Unlock()
-		for end := now() + r.Int64N(pick(r, 3*sec, 25*sec)); now() < end && running(); {
+		for end := now() + r.Int64N(pick(r, 5*sec, 40*sec)); now() < end && running(); {
 			sleep(50 * ms)
 		}
 		db.mu.Lock()
@@ -131,10 +132,15 @@ func (db *database) recoverForever() {
 }
 
 // relock is not in the history: the claims of the transaction that was first prepared under each name stand for it.
-func (db *database) relock(ctx context.Context, c *rowlock.Client, asked int64) error {
+func (db *database) relock(ctx context.Context, c *rowlock.Client, asked int64) (err error) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	closure, anew := Closure{Asked: asked}, 0
+	defer func() {
+		closure.Reopen, closure.Failed = now(), err != nil
+		db.w.logf("  the database has recovered %d transactions, and locked %d anew: %.200v", len(closure.Recovered), anew, err)
+		db.w.locked(func() { db.w.rec.Closures = append(db.w.rec.Closures, closure) })
+	}()
 	for name, rows := range db.undecided {
 		if closure.Recovered = append(closure.Recovered, name); *wrong && len(closure.Recovered) == 1 {
 			continue
@@ -152,8 +158,5 @@ func (db *database) relock(ctx context.Context, c *rowlock.Client, asked int64) 
 			return err
 		}
 	}
-	closure.Reopen = now()
-	db.w.logf("  the database has recovered %d transactions, and locked %d anew", len(closure.Recovered), anew)
-	db.w.locked(func() { db.w.rec.Closures = append(db.w.rec.Closures, closure) })
 	return nil
 }

@@ -251,7 +251,7 @@ func modelPrepared() {
 		for _, c := range rec.Closures {
 			if slices.Contains(c.Recovered, first.Name) {
 				relocked = true
-			} else if first.began < c.Reopen {
+			} else if first.began < c.Reopen && !c.Failed {
 				safe = min(safe, c.Reopen)
 			}
 		}
@@ -280,7 +280,7 @@ func modelPrepared() {
 func mayBeGivenUp(first *Txn, c *Call) bool {
 	return slices.ContainsFunc(rec.Closures, func(cl Closure) bool {
 		back := slices.Contains(cl.Recovered, first.Name) && cl.Reopen < c.T0
-		return first.began < cl.Reopen && cl.began() < c.T1 && !back
+		return !cl.Failed && first.began < cl.Reopen && cl.began() < c.T1 && !back
 	})
 }
 
