@@ -62,7 +62,7 @@ func killMajority(w *world) {
 func recoverCluster(w *world) {
 	at, to := w.r.Perm(3), w.spare()
 	dead, other := w.nodes[w.coordinators[at[0]]], w.nodes[w.coordinators[at[1]]]
-	w.fault(Fault{Name: fmt.Sprintf("lose %s, kill %s, and recover with %s", dead.name, other.name, w.nodes[to].name), All: true}, func() {
+	w.fault(Fault{Name: fmt.Sprintf("lose %s, kill %s, and recover with %s", dead.name, other.name, w.nodes[to].name), All: true, GivesUp: true}, func() {
 		kill(dead)
 		sleep(w.between(0, 2*sec))
 		kill(other)
