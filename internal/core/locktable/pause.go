@@ -29,24 +29,25 @@ const (
 // A Trickle spaces out retries. It is safe for concurrent use.
 type Trickle struct{ next atomic.Int64 }
 
-// take returns how long it is until there is room for one more.
-func (t *Trickle) take(now clock.Time) time.Duration {
+// take returns how long it is until there is room for one more. A caller who will be back sooner than that takes no room.
+// Otherwise a few callers who retry often would use up the next two seconds, and the others would pause for all of that.
+func (t *Trickle) take(now clock.Time, backWithin time.Duration) time.Duration {
 	for {
 		was := t.next.Load()
-		next := min(max(clock.Time(was), now.Add(-retryBurst*retryEvery)).Add(retryEvery), now.Add(wire.LongestPause))
-		if t.next.CompareAndSwap(was, int64(next)) {
-			return max(next.Sub(now), 0)
+		next := max(clock.Time(was), now.Add(-retryBurst*retryEvery)).Add(retryEvery)
+		if wait := max(next.Sub(now), 0); wait > backWithin || t.next.CompareAndSwap(was, int64(next)) {
+			return wait
 		}
 	}
 }
 
 // GiveUp notes that the caller of w, which still stands, is tired of waiting. It returns how long that caller should pause.
 func (s *Shard) GiveUp(w *Wait, node *Trickle) time.Duration {
-	pause := node.take(s.now)
 	if q := w.cameThrough(); q != nil {
-		return q.pauses.shorten(pause, s.now)
+		return q.pauses.take(s.now, node)
 	}
-	return min(pause, s.retries.take(s.now))
+	turn := min(s.retries.take(s.now, wire.LongestPause), wire.LongestPause)
+	return min(node.take(s.now, turn), turn)
 }
 
 // pauses is what a queue knows of the callers that have given up there.
@@ -59,14 +60,15 @@ type pauses struct {
 
 func (p *pauses) hasLostCallers() bool { return p.bestPace != 0 }
 
-// shorten cuts a pause to when the queue will have served those who pause already.
-func (p *pauses) shorten(pause time.Duration, now clock.Time) time.Duration {
+// take returns how long it is until the queue has served those who pause already, or until the node has room if that is sooner.
+func (p *pauses) take(now clock.Time, node *Trickle) time.Duration {
 	p.bestPace = cmp.Or(p.bestPace, p.pace)
 	pace := p.bestPace
 	if hasStopped := now.Sub(p.served) >= wire.LongAfter; hasStopped {
 		pace = wire.LongAfter
 	}
-	turn := time.Duration(p.pausing) * pace
+	turn := min(time.Duration(p.pausing)*pace, wire.LongestPause)
+	pause := node.take(now, turn)
 	if pause > 0 && turn < wire.LongestPause {
 		p.pausing++
 	}

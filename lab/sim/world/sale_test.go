@@ -126,9 +126,13 @@ func itemAlone(_, _, item holder.Request) steps       { return steps{{item}} }
 func withoutShop(_, rows, item holder.Request) steps  { return steps{{rows}, {item}} }
 func inOneCall(shop, rows, item holder.Request) steps { return steps{{shop, rows, item}} }
 
+func newSale(shape saleShape) *sale {
+	return &sale{bed: newFeeBed(), saleShape: shape, lastSale: map[keyspace.Key]time.Duration{}, sold: map[keyspace.Key]int{}}
+}
+
 // runSale returns once all buyers should have finished. A message costs an owner so much that it cannot carry unchecked retries.
 func runSale(shape saleShape) (s *sale, orders *runner, calm time.Duration) {
-	s = &sale{bed: newFeeBed(), saleShape: shape, lastSale: map[keyspace.Key]time.Duration{}, sold: map[keyspace.Key]int{}}
+	s = newSale(shape)
 	for _, n := range s.Nodes {
 		if n.Cost = 6 * time.Microsecond; shape.merchants > 0 {
 			n.Cost /= 2 // buyers then yield, which doubles the messages of even a patient one
@@ -216,6 +220,25 @@ func TestFewTimeoutsBringNoPause(t *testing.T) {
 	s, _, _ := runSale(saleShape{items: 1, patience: time.Second, buyer: itemLast})
 	if s.timeouts < 300 || s.longestPause > 0 {
 		t.Errorf("of %d callers that timed out, one paused for %v", s.timeouts, s.longestPause)
+	}
+}
+
+// Half of the callers wait alone for a key, and so retry at once. The others share a queue that has stopped.
+func TestFewCallersPauseOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	const callers = 100
+	s := newSale(saleShape{patience: 2 * time.Millisecond})
+	for key := range callers/2 + 1 {
+		s.begin(s.anyClient()).lock(stockTable, keyspace.Exclusive, key, func(error) {})
+	}
+	s.run(100 * time.Millisecond)
+	s.begin(s.anyClient()).lock(stockTable, keyspace.Exclusive, 0, func(error) {}) // keeps the shared queue from ending
+	for n := range int64(callers) {
+		item := s.stock(1, func() int64 { return max(n+1-callers/2, 0) })
+		s.attempt(s.anyClient(), steps{{item}}, item.Keys[0], nil)
+	}
+	if s.run(time.Second); s.longestPause == 0 || s.longestPause > callers*time.Millisecond {
+		t.Errorf("after %d timeouts of %d callers, the longest pause was %v", s.timeouts, callers, s.longestPause)
 	}
 }
 
