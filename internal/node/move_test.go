@@ -227,7 +227,7 @@ func TestAStoppingNodeFindsTheNodeThatHasRoom(t *testing.T) {
 		return []string{"--lock-memory", "4MiB"}
 	}})
 	c.moveOnlyShardTo(0)
-	txn := c.holdMany(0, 600_000)
+	txn := c.holdMany(0, 1_800_000) // at three bytes each, too many for the others
 	c.term(0)
 	c.must(txn.Validate(t.Context()))
 }
@@ -242,7 +242,7 @@ func TestAStoppingNodeFindsTheOneNodeInFortyThatHasRoom(t *testing.T) {
 		return []string{"--lock-memory", "1MiB"}
 	}})
 	c.moveOnlyShardTo(0)
-	txn := c.holdMany(0, 180_000) // too many for the others
+	txn := c.holdMany(0, 450_000) // too many for the others
 	c.term(0)
 	c.must(txn.Validate(t.Context()))
 }
