@@ -36,14 +36,15 @@ Under a real SQL engine, an UPDATE of a million even ids stopped all transfers a
 To say which n of U keys are held takes log2(e·U/n) bits each. To say by which of c calls takes log2(c) more, since a rollback can go to any call.
 The figures are from `BenchmarkScatteredSettlement` in `internal/core/held`, with 8M keys. The charge is within 0.1 byte of the heap.
 
-| bytes a key | floor, in calls of 10 | measured | goal |
-| --- | --- | --- | --- |
-| one integer in ten | 3.0 | 8.05 | 8 |
-| any integer | 7.8 | 12.5 | 12 |
-| 16 bytes | 15.8 | 20.8 | 24 |
+| bytes a key, in calls of | 1,000 | 10 | 1 | the floor for those | goal |
+| --- | --- | --- | --- | --- | --- |
+| one integer in ten | 6.9 | 8.05 | 8.3 | 2.2, 3.0, 3.5 | 8 |
+| any integer | 11.5 | 12.5 | 12.8 | 6.9, 7.8, 8.2 | 12 |
+| 16 bytes | 19.6 | 20.8 | 21.0 | 14.9, 15.8, 16.2 | 24 |
+| the same as 36 bytes of text | 38.5 | 39.5 | 39.8 | the same | 44 |
 
 Of what lies above the floor, the filters take 1.2 bytes, the leaves' headers and fences 1, the inboxes 0.4 to 0.7, and whole bytes in place of bits most of the rest.
-A copy that was made from an image has empty inboxes, and takes 0.3 to 0.6 less. A UUID as text could be parsed into 16 bytes, and is not.
+A copy that was made from an image has empty inboxes, and takes 0.4 to 0.8 less. A UUID as text could be parsed into 16 bytes, and is not.
 
 A new key must be looked up once and stored once, so the floor is one cache miss to read and a share of one to write. It takes about four: its group, its word of the filter, its word of the inbox's filter, and the inbox's end.
 Sixteen keys go down together, so the misses overlap. A bystander's key costs two, and its call of ten keys takes 2.6 µs in all.
@@ -61,7 +62,7 @@ The first three rows are the trial's prototypes, which had one length of key and
 | with fences searched without branches, a guess at the place in the leaf, and one lookup fewer | 19.9 | 1,512 | See below. |
 | inboxes, rebuilt outside the mutex | 20.4 | 783, and 642 outside | |
 | with a second filter for each inbox | 20.5 | 414 to 650, and 490 to 670 outside | |
-| with leaves that fill the heap's sizes | 19.5 | the same | It stands. In calls of 10 that saved 2.3 bytes. |
+| with leaves that fill the heap's sizes | 19.6 | the same | It stands. In calls of 10 that saved 2.3 bytes. |
 
 An insertion in place misses the cache at the fences, at the leaf's header and in the leaf, and then moves half of the leaf. On real processes that was too slow:
 
@@ -118,6 +119,9 @@ Of 34,000 seeds, 16 broke a promise with packing and 14 without. All were late c
   The next things to try are to replay a standby's batches on another thread, to look up the keys of a call of several frames once and not twice, and to put the filters on huge pages.
 - A call is packed only once the floor has passed it. So a transaction's last call stays as records, and so do all that follow a call which is still waiting.
 - A coarsening that takes between a few and two thirds of a pack in a weaker mode looks at each key that it takes, in one step. One that takes more looks at each that it leaves. It was so with records too.
+- A coarsening that keeps gaps still sorts a sample of 32,768 keys. For a million keys that step takes 79 to 109 ms, and took 72 to 90.
+- Keys that ascend lose speed when they are upgraded, since each is now looked up where two runs were merged. A million that are taken shared and then exclusively need 1.3 s of the store's time, and needed 0.15 s. The longest step is 3 to 9 ms, and was under 2.
+- With `-rapid.checks=1200`, the model of `held` once found a weight that was one too low, after a call for a key in two modes that coarsened `NoKeyUpdate`. The same draws fail with packing turned off. It was not traced.
 - An image keeps the groups that it has yet to read, uncharged, as it does records.
 - Each pack costs every call in its table a lookup. So a table's second holding is packed from twice the keys, its third from three times, and so on.
 

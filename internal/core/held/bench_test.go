@@ -151,6 +151,7 @@ func (w *stopwatch) time(step func()) {
 		start := time.Now()
 		step()
 		if w.longest = max(w.longest, time.Since(start)); !w.Busy() {
+			finishWork(w.Store) // rebuilds, which hold up nobody
 			return
 		}
 	}
