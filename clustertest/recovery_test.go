@@ -170,7 +170,12 @@ func TestCloseGivesUpSilentHoldersAndRemainsAreFreed(t *testing.T) {
 	wantWaiting(t, waiting) // its holder is no remains while the other shard may come back
 
 	wantErr(t, second.ReopenCluster(soon(t), closeCluster(t, second)), nil)
-	wantErr(t, <-waiting, nil)
+	select {
+	case err := <-waiting:
+		wantErr(t, err, nil)
+	case <-time.After(time.Minute):
+		t.Fatal("the remains have not been freed")
+	}
 	if _, err := second.Attach(soon(t), whole); err != nil {
 		t.Errorf("the one that has lost nothing: %v", err)
 	}

@@ -116,4 +116,4 @@ func (r *run) mayAwaitMark(t *txn) bool {
 
 // mayComeBack reports whether a shard that a holder claims may have a branch of t, though the owner before had none.
 // Only one holder need have a Prepare, a Release or a kill that has not been answered. Whatever was answered is judged by other promises.
-func (t *txn) mayComeBack() bool { return t.stage != unprepared && !t.released }
+func (t *txn) mayComeBack() bool { return t.stage != unprepared && !t.released && !t.settled }

@@ -44,7 +44,7 @@ func (r *run) countPasses(v *view, before *sight) {
 
 // mustReserve is false for a call that may leave its key to others, by rules 4.4, 4.6, 4.7 and 4.10.
 func (w wait) mustReserve() bool {
-	return w.manner == wire.Manner_WAIT && !w.outside && !w.inTail && w.need.all.len() == 1 && !w.spans && w.Deadline == 0 && w.Timeout == 0
+	return w.manner == wire.Manner_WAIT && !w.outside && !w.inTail && w.need.all.len() == 1 && !w.spans && w.Deadline == 0
 }
 
 func (s *sight) isOldest(w wait) bool {

@@ -17,6 +17,7 @@ type preparation struct {
 	failed  bool          // its Prepare has, whatever an Attach made of it
 	taken   bool          // some client has tried to attach it
 	givenUp bool          // an operator has cleared the mark of one of its shards, whose holders were all gone
+	settled bool          // an heir has attached it, and its Release has returned nil
 	heir    *world.Client // that is finishing it, or nil
 	handle  uint64        // by which the latest Attach names it
 	raced   bool          // a request of an earlier Attach has arrived since that began: rule 27.7
@@ -91,7 +92,12 @@ func (r *run) finish(t *txn, heir *world.Client) {
 			heir.Holder.Start(attached, release, heir.Clock())
 		})
 	}
-	release.Data = func() { t.heir = nil }
+	release.Data = func() {
+		t.heir = nil
+		if attach.Err == nil && release.Err == nil {
+			t.settled = true
+		}
+	}
 	heir.Holder.Start(attached, attach, heir.Clock())
 }
 

@@ -155,12 +155,18 @@ func (c *client) awaitAbsentShard(n int, outlasted bool) (waiting []Ticket) {
 }
 
 func TestNobodyIsRefusedWhileThePileOfAFailoverIsWorkedOff(t *testing.T) {
+	const peak, steps = 200_000, 100
 	c := newClient(DefaultMaxOpen, DefaultBurst)
-	if c.pile = c.awaitAbsentShard(100_000, false); len(c.pile) < 100_000 {
+	c.run(time.Second, peak/2, peak)
+	for range steps { // the shard is away for a second
+		c.now = c.now.Add(time.Second / steps)
+		c.pile = append(c.pile, c.awaitAbsentShard(peak/2/steps, false)...)
+	}
+	if len(c.pile) < peak/2 {
 		t.Fatalf("only %d could wait", len(c.pile))
 	}
-	if refused := c.run(3*time.Second, 0, 50_000) + c.run(time.Second, 50_000, 100_000); refused > 0 {
-		t.Errorf("%d were refused", refused)
+	if refused := c.run(2*time.Second, peak/2, peak); refused > 0 || len(c.pile) > 0 {
+		t.Errorf("at half the peak, %d were refused, and %d are left", refused, len(c.pile))
 	}
 }
 

@@ -93,9 +93,10 @@ func (e *etcd) inNewGroup(shard int) assignment {
 }
 
 // noteIfLost follows each write of a shard's record. The fault lasts until the shard is opened.
+// It counts as trouble with the coordinators, which excuses no abort in another shard.
 func (e *etcd) noteIfLost(shard int) {
 	if e.world.Lost(shard) && e.losses[shard] == nil {
-		e.losses[shard] = e.world.note(Unowned, Everyone, Everyone, Forever)
+		e.losses[shard] = e.world.note(Unowned, Etcd, Everyone, Forever)
 	}
 }
 

@@ -273,6 +273,37 @@ func TestACycleThroughATailEndsAtOnce(t *testing.T) {
 	}
 }
 
+// The item's owner does not hear that its holder waits elsewhere, so only the time shows that the queue has stopped.
+func TestACycleThroughATailEndsThoughItsHolderSeemsToRun(t *testing.T) {
+	t.Parallel()
+	d := newFeeBed()
+	apart := d.AddClient(holder.DefaultLease)
+	d.run(time.Second)
+	first, last := d.begin(apart), d.begin(d.Clients[0])
+	payments := &runner{bed: d, draw: func() steps { return rowsThenFee(d.ownRows()) }, mayNotYield: true}
+	payments.addCallers(1000)
+	d.run(time.Second)
+	var closed, ended time.Duration
+	first.lock(0, keyspace.Exclusive, -2, func(error) {
+		first.lock(0, keyspace.Exclusive, -1, func(error) {
+			closed = d.Now
+			d.Deafen(first.client.Host, d.etcd.shards[0].owner.node.Host, 4*wire.LongAfter)
+			first.lock(1, keyspace.Exclusive, -3, ignore)
+		})
+	})
+	d.run(2 * time.Second)
+	last.lock(1, keyspace.Exclusive, -3, func(error) {
+		last.lock(0, keyspace.Exclusive, -1, func(err error) {
+			if errors.Is(err, deadlock.Err) {
+				ended = d.Now
+			}
+		})
+	})
+	if d.run(2 * time.Second); ended == 0 || ended-closed > 2*wire.LongAfter {
+		t.Errorf("the cycle closed at %v and ended at %v", closed, ended)
+	}
+}
+
 func TestATailHasNoEdgesWhileItsQueueMoves(t *testing.T) {
 	t.Parallel()
 	d := newFeeBed()
