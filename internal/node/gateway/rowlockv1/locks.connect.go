@@ -77,7 +77,7 @@ const (
 
 // LocksClient is a client for the rowlock.v1.Locks service.
 type LocksClient interface {
-	// Stream carries all the transactions of a program. The node starts its commands in order, and answers each once, when it is done.
+	// Stream carries all the transactions of a program. The node starts each one's commands in order, and answers each once, when it is done.
 	// Any message renews the leases of them all, so send one every 100 ms while a transaction is open. It takes protobuf only.
 	//
 	// The node speaks first, with the stream's name. If the RPC fails or falls silent, start another, at any node, with that name in
@@ -452,7 +452,7 @@ func (c *locksClient) SetTable(ctx context.Context, req *SetTableRequest) (*SetT
 
 // LocksHandler is an implementation of the rowlock.v1.Locks service.
 type LocksHandler interface {
-	// Stream carries all the transactions of a program. The node starts its commands in order, and answers each once, when it is done.
+	// Stream carries all the transactions of a program. The node starts each one's commands in order, and answers each once, when it is done.
 	// Any message renews the leases of them all, so send one every 100 ms while a transaction is open. It takes protobuf only.
 	//
 	// The node speaks first, with the stream's name. If the RPC fails or falls silent, start another, at any node, with that name in
