@@ -119,6 +119,7 @@ These entries were written for the present core.
 | [closing-the-cluster](closing-the-cluster.md) | after a loss of prepared locks every shard closes, and a name reopens it; why two recoveries at once did not end |
 | [marks](marks.md) | a shard with prepared locks never begins empty, and either of two holders claims it; the trial, and the log on disk that is not built |
 | [checking-prepared-locks](checking-prepared-locks.md) | what a second reader tried against marks and closures on real processes, and found |
+| [arguments-read-again](arguments-read-again.md) | a second reading of pauses, tails, marks, the oracle's allowances and the tests that went |
 | [attaching-by-revision](attaching-by-revision.md) | an `Attach` reads first and takes conditionally, so one that is late takes nothing from its repeat |
 | [prepared-transactions](prepared-transactions.md) | a name has a home shard, each branch lists the others, and nodes clear what can no longer be attached |
 | **Speed** | |
