@@ -136,6 +136,26 @@ func TestTheWindowNarrowsOnlyWhileCallsAreSlowAndInConflict(t *testing.T) {
 	}
 }
 
+// Each call takes 2 ms, whatever the window. One in ten is in conflict, and is slow for another reason.
+func TestJitterDoesNotKeepTheWindowNarrow(t *testing.T) {
+	const roundTrip, offered = 2 * time.Millisecond, 100
+	c, h := newClient(DefaultMaxOpen, DefaultBurst), newHall()
+	h.Control = c.Control
+	for range 5 * time.Second / roundTrip {
+		c.now = c.now.Add(roundTrip)
+		c.reviewIfDue(c.now)
+		h.arrive(offered, 0)
+		for i := range len(h.inside) {
+			if v := h.serve(); i%10 == 0 {
+				v.ticket.NoteConflict(2 * slowAfter)
+			}
+		}
+	}
+	if c.Pending() > 2*offered {
+		t.Errorf("%d calls wait for a window of %d", c.Pending(), c.window())
+	}
+}
+
 func TestCallsThatReturnFromAnAbsenceTakeUpTheWindowButNoRoom(t *testing.T) {
 	c := newClient(DefaultMaxOpen, DefaultBurst)
 	waiting, returned := c.awaitAbsentShard(2*MostWindow, false), 0
