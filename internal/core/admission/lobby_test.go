@@ -126,7 +126,7 @@ func TestTheWindowNarrowsOnlyWhileCallsAreSlowAndInConflict(t *testing.T) {
 			h.arrive(30*MostWindow, 0)
 			for i := range 20 * MostWindow {
 				if v := h.serve(); i%tc.conflictEvery == 0 {
-					v.ticket.NoteConflict(tc.queued)
+					v.ticket.NoteConflict(tc.queued, 0)
 				}
 			}
 			if len(h.inside) != tc.want {
@@ -147,7 +147,7 @@ func TestJitterDoesNotKeepTheWindowNarrow(t *testing.T) {
 		h.arrive(offered, 0)
 		for i := range len(h.inside) {
 			if v := h.serve(); i%10 == 0 {
-				v.ticket.NoteConflict(2 * slowAfter)
+				v.ticket.NoteConflict(2*slowAfter, roundTrip)
 			}
 		}
 	}
