@@ -104,13 +104,14 @@ func TestAFixedNumberOfCallersIsNoSurge(t *testing.T) {
 	}
 }
 
-// Every worker that is not in the pile tries to begin once in 10 ms.
-func TestASurgeEndsForAFixedNumberOfWorkers(t *testing.T) {
-	const workers, peak = DefaultBurst * 9 / 10, 50_000
+// wantSurgeToEnd has a pool of workers meet a surge. Every worker that is not in the pile tries to begin once in each backoff.
+func wantSurgeToEnd(t *testing.T, backoff time.Duration) {
+	t.Helper()
+	const workers, peak, step = DefaultBurst * 9 / 10, 50_000, 10 * time.Millisecond
 	c := newClient(DefaultMaxOpen, DefaultBurst)
 	work := func(length time.Duration) (refused int) {
-		for range length / (10 * time.Millisecond) {
-			refused += c.run(10*time.Millisecond, 100*max(workers-len(c.pile), 0), peak)
+		for range length / step {
+			refused += c.run(step, int(time.Second/backoff)*max(workers-len(c.pile), 0), peak)
 		}
 		return refused
 	}
@@ -119,6 +120,13 @@ func TestASurgeEndsForAFixedNumberOfWorkers(t *testing.T) {
 	if refused := work(5 * time.Second); refused > 0 {
 		t.Errorf("%d were refused, long after the surge", refused)
 	}
+}
+
+func TestASurgeEndsForAFixedNumberOfWorkers(t *testing.T) { wantSurgeToEnd(t, 10*time.Millisecond) }
+
+func TestASurgeEndsForWorkersThatBackOff(t *testing.T) {
+	suite.KnownIssue(t)
+	wantSurgeToEnd(t, 100*time.Millisecond)
 }
 
 func TestALargeBurstMayTakeSecondsToBegin(t *testing.T) {
