@@ -79,6 +79,18 @@ func TestABusyClientRefusesNobodyInAHiccup(t *testing.T) {
 	}
 }
 
+func TestAHiccupAfterASurgeRefusesNobody(t *testing.T) {
+	const peak = 50_000
+	c := newClient(DefaultMaxOpen, DefaultBurst)
+	c.run(2*time.Second, 3*peak, peak)
+	c.run(time.Second, peak*7/10, peak)
+	for range 10 {
+		if refused := c.run(period, peak*7/10, 0) + c.run(time.Second, peak*7/10, peak); refused > 0 {
+			t.Fatalf("%d were refused", refused)
+		}
+	}
+}
+
 func TestASurgeLeavesASmallPile(t *testing.T) {
 	for _, peak := range []int{1000, 50_000} { // at the lower peak the room for a burst never fills
 		for _, times := range []int{2, 5} {
