@@ -21,7 +21,8 @@ Many of those wait for a lock however few calls are under way, and on a busy mac
 | it keeps room for four round trips, and 4 ms at most, likewise | all | 31 to 55 |
 
 The p99 of the rows with *all* leaves out a burst, and the first second or two, in which the window grows.
-The first fix also widened the window on loopback, where that is not needed: in a surge the p99 was then mostly 250 to 610 ms, and with the second 150 to 320. So the second stands. What commits in a surge varied more from run to run than among the three.
+The first fix also widened the window on loopback, where that is not needed, and where the narrow window had been tuned. So the second stands.
+In a surge at one client, 29,000 to 41,000 a second committed with the first, 33,000 to 57,000 with the second, and 22,000 to 51,000 with neither. Those runs could not tell them apart.
 
 We first guessed that time in the lobby counted as slowness, so that a narrow window would keep itself narrow. It does not count. At 16,000 a second in all, or without the delay, the load was served.
 
@@ -37,7 +38,7 @@ The cost is more retries in a sale: up to 7% in twelve of the thirteen simulated
 ## A pool of workers kept a surge going
 
 After a surge of 2 s, 9,000 workers who waited 10 ms after an error were refused 100,000 times a second for as long as we watched. So they were with b8a2a260. 20,000 such workers needed no surge, since they overflow the smaller room when they start.
-Since [the client tries its usual room again](jams.md), both pools recover within 4 s, and so does one that retries at once. One that waits 100 ms did not, in one run of three.
+Since [the client tries its usual room again](jams.md), both pools recover within 4 s, and so does one that retries at once. A pool that waits 100 ms recovered in two runs of three.
 
 ## What recovered
 

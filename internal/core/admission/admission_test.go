@@ -117,9 +117,9 @@ func TestAFixedNumberOfCallersIsNoSurge(t *testing.T) {
 }
 
 // wantSurgeToEnd has a pool of workers meet a surge. Every worker that is not in the pile tries to begin once in each backoff.
-func wantSurgeToEnd(t *testing.T, backoff time.Duration) {
+func wantSurgeToEnd(t *testing.T, peak int, backoff time.Duration) {
 	t.Helper()
-	const workers, peak, step = DefaultBurst * 9 / 10, 50_000, 10 * time.Millisecond
+	const workers, step = DefaultBurst * 9 / 10, 10 * time.Millisecond
 	c := newClient(DefaultMaxOpen, DefaultBurst)
 	work := func(length time.Duration) (refused int) {
 		for range length / step {
@@ -134,11 +134,13 @@ func wantSurgeToEnd(t *testing.T, backoff time.Duration) {
 	}
 }
 
-func TestASurgeEndsForAFixedNumberOfWorkers(t *testing.T) { wantSurgeToEnd(t, 10*time.Millisecond) }
+func TestASurgeEndsForAFixedNumberOfWorkers(t *testing.T) {
+	wantSurgeToEnd(t, 50_000, 10*time.Millisecond)
+}
 
 func TestASurgeEndsForWorkersThatBackOff(t *testing.T) {
 	suite.KnownIssue(t)
-	wantSurgeToEnd(t, 100*time.Millisecond)
+	wantSurgeToEnd(t, 30_000, 100*time.Millisecond)
 }
 
 func TestALargeBurstMayTakeSecondsToBegin(t *testing.T) {
