@@ -26,6 +26,9 @@ func (w *world) issueCerts() {
 		balancer := strings.TrimSuffix(h.ip, "2") + "1"
 		issue("node", h.name, "--host", h.ip+","+balancer)
 	}
+	if w.sc.etcd {
+		issue("node", "etcd", "--host", w.etcd.ip)
+	}
 	for _, h := range w.procs {
 		issue("client", h.name)
 	}
