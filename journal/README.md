@@ -164,6 +164,7 @@ These entries were written for the present core.
 | [standbys-checked-from-outside](standbys-checked-from-outside.md) | the same for standbys, zones, seats and prepared transactions: it found four bugs |
 | [thin-grants-and-relays-checked-from-outside](thin-grants-and-relays-checked-from-outside.md) | the same after the work on speed: it found five bugs |
 | [the-stream-and-the-libraries-checked-from-outside](the-stream-and-the-libraries-checked-from-outside.md) | the same for the stream, the libraries and pgfence, with a rule for each excuse: it found four bugs |
+| [recovery-checked-from-outside](recovery-checked-from-outside.md) | the same for prepared locks through power cuts, with a checker that is now kept: it found a needless yield |
 | [changed-tests-reviewed](changed-tests-reviewed.md) | which of the changed tests and checkers are as strict as before, and which are looser than the contract |
 | [checking-the-ported-tests](checking-the-ported-tests.md) | the tests that went with the second core, and a first count of its open bugs |
 | [the-bugs-that-were-open](the-bugs-that-were-open.md) | each of the 73 bugs that were open at ae9974d2: fixed, ended by a changed rule, or open |

@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A call yields for its own part](a-call-yields-for-its-own-part.md) |
 |  | [Workers that back off can keep a surge going](workers-that-back-off-keep-a-surge-going.md) |
 |  | [Retries under deadlines are hardly slowed](retries-under-deadlines-are-hardly-slowed.md) |
 |  | [Many silent cuts in a row outlast a lease in the libraries](many-silent-cuts-in-a-row-outlast-a-lease.md) |

@@ -10,6 +10,7 @@ Ids: none (found later). State: open.
 - Cycles stood for [2.1 s](../checked-from-outside-again.md) to [3.6 s](../standbys-checked-from-outside.md), amid successive faults or at a starved owner. One of 4.9 s has since been [traced and fixed](a-cycle-stood-while-a-member-was-cut-off-from-one-owner.md).
 - Transactions were aborted [under a lease of 0.5 s](../checked-from-outside-again.md) with no fault, and [in rolling restarts](../the-peak-day.md).
 - Under TLS on two cores, cutting off four relays aborted 41 to 54 of 120 holders. On four cores it aborted none.
+- On full cores, [calls yielded to a shard that "does not answer"](../recovery-checked-from-outside.md), once after 0.4 ms, though no node had a fault.
 - [A call waited for 0.83 s](../ci-in-lanes.md) with nothing in its way.
 
 **Cause.** Not traced.
