@@ -116,7 +116,7 @@ test('unlock frees only its keys, and one that is refused leaves later calls alo
   await txn.lock(table, 'EXCLUSIVE', [1, 2]);
   await txn.unlock(since, table, [1]);
   assert.deepEqual([await free(table, 1), await free(table, 2)], [true, false]);
-  await assert.rejects(txn.unlock(since, table, [new Uint8Array(2000)]), { kind: 'invalid' });
+  await assert.rejects(txn.unlock(since, table, [new Uint8Array(4097)]), { kind: 'invalid' });
   await assert.rejects(holder.unlock(since, table, [2]), { kind: 'invalid' });
   await txn.lock(table, 'EXCLUSIVE', [3]);
   await txn.rollbackTo(since);
