@@ -49,7 +49,7 @@ type Stats struct {
 	Txns, Waiters, Clients int
 	Outside                int          // of the waiters, those that have yet to be admitted to their table
 	Shards                 []ShardStats // those that it serves
-	Sealed                 []int        // those that it may claim: it keeps only their prepared branches, or knows that they had none
+	Sealed                 []Sealed     // those of which it keeps only the prepared branches, or knows that they had none
 	Overloaded             bool
 	ClientOverload         ClientOverload
 }
@@ -111,7 +111,7 @@ func (o *Owner) Stats(now clock.Time) Stats {
 func (s *shard) addTo(stats *Stats) {
 	stats.add(&s.counts)
 	if s.state == sealed || s.state == absent && s.custody != (custody{}) {
-		stats.Sealed = append(stats.Sealed, s.number)
+		stats.Sealed = append(stats.Sealed, Sealed{s.number, s.custody.first, s.custody.last})
 	}
 	if s.state == absent || s.state == sealed || s.isCopy() {
 		return

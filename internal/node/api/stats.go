@@ -1,6 +1,10 @@
 package api
 
-import "context"
+import (
+	"context"
+
+	"rowlock/internal/core/owner"
+)
 
 // Stats is what one node says of itself. Counters run from the start of its process.
 type Stats struct {
@@ -43,8 +47,8 @@ type Stats struct {
 	// RequestTimes counts requests by the most microseconds from their being read to their replies being written. No wait for a lock is in that.
 	RequestTimes map[int64]int64 `json:"request_times_us"`
 
-	Shards []ShardStats `json:"shards"`           // those that it serves
-	Sealed []int        `json:"sealed,omitempty"` // the shards that it may claim if they are lost
+	Shards []ShardStats   `json:"shards"`           // those that it serves
+	Sealed []owner.Sealed `json:"sealed,omitempty"` // the shards that it may claim if they are lost
 
 	CPUSeconds float64 `json:"cpu_seconds"` // user and system
 	RSS        int64   `json:"rss"`

@@ -12,6 +12,7 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/node/api"
 )
 
@@ -48,7 +49,7 @@ func (c *Closer) confirm(ctx context.Context, in *placement.Incarnation, m *plac
 	return nil
 }
 
-// checkNoCopies returns nil if every holder of a lost shard has joined again, and has no copy of it.
+// checkNoCopies returns nil if every holder of a lost shard has joined again, and has no copy with which it could claim that.
 func (c *Closer) checkNoCopies(ctx context.Context, in *placement.Incarnation, m *placement.Map) error {
 	holders := map[string]bool{}
 	for _, shard := range m.Lost() {
@@ -68,7 +69,8 @@ func (c *Closer) checkNoCopies(ctx context.Context, in *placement.Incarnation, m
 			stats := answers[addr]
 			// A node seals its copies only when it learns that its incarnation has ended.
 			hasJoined := slices.ContainsFunc(members.Members, func(member record.Member) bool { return member.ID == stats.Incarnation })
-			if !hasJoined || slices.Contains(stats.Sealed, shard) {
+			mayClaim := slices.ContainsFunc(stats.Sealed, func(s owner.Sealed) bool { return s.MayClaim(shard, m.Shards[shard].Mark.Stream) })
+			if !hasJoined || mayClaim {
 				return fmt.Errorf(`the node at %s may still have the prepared locks of shard %d, and has %v to return; `+
 					`if it is gone for good, "rowlock close" does not wait`, addr, shard, holdersWait)
 			}

@@ -8,6 +8,7 @@ import (
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 )
 
@@ -44,8 +45,30 @@ func TestAHolderListsALostShardThatHasNoPreparedLocksLeft(t *testing.T) {
 	d.runUntil(func() bool { return d.Lost(home) })
 	for _, n := range holders {
 		n.drop(home) // as when it learns that its incarnation has ended
-		if !slices.Contains(n.Owner.Stats(n.Clock()).Sealed, home) {
+		if !d.saysItMayClaim(n, home) {
 			t.Errorf("%s does not list shard %d", n.Name, home)
 		}
+	}
+}
+
+func (d *bed) saysItMayClaim(n *Node, shard int) bool {
+	stream := d.etcd.shards[shard].Mark.Stream
+	return slices.ContainsFunc(n.Owner.Stats(n.Clock()).Sealed, func(s owner.Sealed) bool { return s.MayClaim(shard, stream) })
+}
+
+// The standby has been sent a later stream, and a new raft group has gone back to the mark before. So it will never claim the shard,
+// and a recovery must not wait a minute for that.
+func TestAHolderOfALaterStreamDoesNotSayThatItMayClaim(t *testing.T) {
+	t.Parallel()
+	d, home := newBedWithStandbys(), wire.Home("x", 64)
+	d.prepared(d.Clients[0], "x", home)
+	d.run(time.Second)
+	standby := d.etcd.shards[home].holders[1]
+	if standby.drop(home); !d.saysItMayClaim(standby, home) {
+		t.Fatal("the standby would not claim under the mark of its own stream")
+	}
+	d.etcd.shards[home].Mark.Stream--
+	if d.saysItMayClaim(standby, home) {
+		t.Error("the standby says that it may claim under an earlier mark")
 	}
 }
