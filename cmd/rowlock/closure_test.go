@@ -179,7 +179,8 @@ func TestUpResumesOpenIfItStoppedWithoutPreparedLocks(t *testing.T) {
 	operator{t, up.nodes()[0]}.run("lock 7 1\nprepare xid\nrelease\n", "released", "shell")
 	up.Process.Signal(syscall.SIGTERM)
 	up.Wait()
-	if status := startUp(t, dir).ask("status"); strings.Contains(status, "NOT READY") {
-		t.Error(status)
-	}
+	// One look at the status is not enough, since a shard that is being moved does not serve for a moment.
+	up = startUp(t, dir)
+	localtest.Eventually(t, "the cluster is ready with no recovery", func() bool { return !strings.Contains(up.ask("status"), "NOT READY") })
+	operator{t, up.nodes()[0]}.run("lock 7 1\n", "granted", "shell")
 }
