@@ -62,3 +62,16 @@ Three more turns, likewise. The host was short of CPU again, and each side has o
 | `night`: the bystanders' p99, in ms | 1.57, 4.74, 4.32 | 1.63, 65.5, 1.51 |
 | `rough-night`: the p99 elsewhere, in ms | 42, 3,211, 2.4 | 2.6, 2.2, 2.6 |
 | `uniform`: the p99, in ms | 10.3, 22.8, 10.2 | 8.4, 8.4, 10.4 |
+
+## From b8a2a260 to 2a2da2c6
+
+That is marks, the new admission, the pauses after timeouts, keys of 4 KiB and the unslewed clock, but not yet packed holdings. There were three turns on a quiet 32-core AMD EPYC virtual machine, whose cores waited for at most 1.2 s in a turn.
+`night` ran for 10 s, `uniform` and `hot` for 4 s. The sale is the outside program of [flash-sales](flash-sales.md). No cost shows beyond the noise.
+
+| figure | b8a2a260 | 2a2da2c6 |
+| --- | --- | --- |
+| `night`: the bystanders' p99, in ms | 1.28, 1.10, 1.08 | 1.18, 1.14, 1.06 |
+| `uniform`: thousands a second | 488, 522, 544 | 515, 546, 546 |
+| `hot`: thousands a second | 30.0, 33.7, 32.0 | 31.5, 32.7, 34.8 |
+| a sale: the other orders' p99, in ms; 1.1 to 1.4 before it | 3,002, 3,674, 3,532 | 5.0, 16.1, 3.6 |
+| a sale: buyers that finished, of 15,000 | 8,111, 7,998, 7,736 | all |

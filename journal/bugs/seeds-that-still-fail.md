@@ -211,3 +211,18 @@ None broke exclusion or a fence. The 33 aborts are new since 2f8b2c89, and all s
 | 700572839 | No owner knows of a holder's wait. |
 | 700281606, 700369560 | A call waits for one that is stuck at other keys. |
 | 700193036, 700836239 | A retry came back late, and a needless report was sent. |
+
+## At 3a8a6140
+
+That is with marks, closures, packed holdings and the pauses after timeouts. Of 60,000 seeds from 820,000,000, 17 failed, or about 280 in a million. None broke exclusion, a fence or a limit, or lost a prepared lock. None of the 17 was traced.
+
+| seeds | what the oracle says |
+| --- | --- |
+| 15, such as 820004044 | A cycle stood for over 2 s. |
+| 820005550 | No owner knows of a holder's wait. Seed 7580 at 3bc3c9fe says the same, beside a full standby. |
+| 820029070 | The oldest call at a key was passed too often. So it is in seed 4264. |
+
+Sweeps on the way there found five bugs that are fixed: [a rising limit](a-rising-limit-was-passed.md) and the false refusal that its first fix caused, [a `LockAvailable` that started over](a-truncated-lockavailable-looked-complete.md),
+[an unanswered `Prepare` that came back](../marks.md), and a victim's timer that outlived its lock table. Seed 700304407 above was the first of them.
+
+With `-rapid.checks=1200`, the model of `held` [once found a weight that was one too low](../packed-holdings.md), with or without packing. That is not traced, and has no marked test.
