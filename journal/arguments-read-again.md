@@ -77,3 +77,11 @@ Those of pgfence, of a single node and of limits in the simulated world [have be
 | `TestMaxOpenMustBePositive` | Stricter. |
 | The two of an `Attach` without a revision | A changed rule, and not a fix: the request is refused, and a test shows that it takes nothing. |
 | The three in package `held`, and one known issue of `LockAll` | They tested displacement and kept room, which rule 9.4 no longer has. A successor requires that the refusal changes nothing. |
+
+## A further reading, at fe4cc8cd
+
+Another model read the last changes to tests and checkers, and ran nothing. It found the narrower oracle stricter, and the rule by which a recovery waits for a holder safe. Three things are still to be mended:
+
+- **`TestPreparedLocksGoToNoRival` was made weaker** in 79bfa58c, after it had failed 2 of 24 runs. One run prepared nothing, and one broke deadlocks late on starved cores. Its kinds now run in turn, and a run that prepared nothing is repeated up to three times. A broken promise still fails at once. It should wait for a `Prepare` to return before its first fault, and have no loop.
+- Three tests of long steps in `internal/core/held/large_test.go` now pack their keys. So they no longer bound a large holding that is not packed, as one is behind a waiting call.
+- `TestFullMemoryRefusesTheLargestFirst` runs only with packing off.

@@ -75,3 +75,15 @@ That is marks, the new admission, the pauses after timeouts, keys of 4 KiB and t
 | `hot`: thousands a second | 30.0, 33.7, 32.0 | 31.5, 32.7, 34.8 |
 | a sale: the other orders' p99, in ms; 1.1 to 1.4 before it | 3,002, 3,674, 3,532 | 5.0, 16.1, 3.6 |
 | a sale: buyers that finished, of 15,000 | 8,111, 7,998, 7,736 | all |
+
+## From b8a2a260 to fe4cc8cd
+
+That adds packed holdings. There were three turns on the same kind of machine. Each also ran the outside programs of [jams](jams.md) side by side, on five cores each, with a peak of 33,000 a second that was not measured again.
+**The night's p99 was higher in two turns of three,** though the ranges overlap. It needs more runs.
+
+| figure | b8a2a260 | fe4cc8cd |
+| --- | --- | --- |
+| `night`, for 8 s: the bystanders' p99, in ms | 1.44, 1.11, 1.18 | 1.79, 1.42, 1.15 |
+| `uniform`: thousands a second | 471, 515, 518 | 501, 531, 510 |
+| the most bad seconds after a client's stall, of 10 that were watched; six runs of three stalls | 8 to 10 | 2 in four runs, and 3 in two |
+| commits at twice the peak, as % of that peak; twelve runs | 48 to 87 | 117 to 190 |

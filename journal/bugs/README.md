@@ -354,6 +354,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [`rowlock up` named a taken port, and not the wrong number of shards](up-named-a-port-and-not-the-shards.md) |
 |  | [A recovery waited a minute for a holder that could not claim](a-recovery-waited-for-a-holder-that-could-not-claim.md) |
 |  | [A transaction passed a sharded table's limit while that was rising](a-rising-limit-was-passed.md) |
 |  | [A LockAvailable that a limit had cut short looked complete](a-truncated-lockavailable-looked-complete.md) |

@@ -135,6 +135,9 @@ func Start(ctx context.Context, cfg Config) (_ *Cluster, err error) {
 
 func (c *Cluster) form(ctx context.Context) error {
 	os.Remove(c.path("cluster.json")) // its presence says that the cluster serves
+	if err := c.checkShards(); err != nil {
+		return err
+	}
 	err := c.layOut()
 	if err == nil {
 		err = cmp.Or(c.checkBackups(), c.secure())
@@ -167,6 +170,16 @@ func (c *Cluster) form(ctx context.Context) error {
 	defer c.mu.Unlock()
 	c.formed = true
 	return c.publish()
+}
+
+// checkShards refuses to resume a cluster with another number of shards. It needs no port, so it comes before the ports are claimed.
+func (c *Cluster) checkShards() error {
+	var saved record.Checkpoint
+	_, _ = folder.Read(c.path("n0/node.json"), &saved) // the node reports a file that cannot be read
+	if has := saved.Cluster.Shards; has != 0 && c.cfg.Shards != 0 && has != c.cfg.Shards {
+		return fmt.Errorf("the cluster has %d shards, not %d, and that cannot change", has, c.cfg.Shards)
+	}
+	return nil
 }
 
 // checkBackups refuses a backup that was restored into the cluster's own folder, or for a node that it does not have. No node would see that.
