@@ -21,6 +21,9 @@ func (r *Result) Print(w io.Writer) {
 	if len(r.Classes) > 0 {
 		r.printClasses(w)
 	}
+	if len(r.Breakdown) > 0 {
+		r.Breakdown.print(w)
+	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for _, f := range r.Figures() {
 		fmt.Fprintf(table, "%s\t%v\n", f.Name, f.Value)

@@ -41,6 +41,8 @@ type Tallies struct {
 	Classes map[workload.Class]*Tally `json:"classes"`
 	Seconds []Histogram               `json:"seconds"` // bystanders, by the second in which they were due
 
+	Breakdown Breakdown `json:"breakdown,omitempty"`
+
 	// These are kept only if the Meter is Detailed.
 	Elsewhere []Histogram `json:"elsewhere,omitempty"` // as Seconds but by halfSecond, of those that need no shard that is lost at any time in the run
 	Ticks     []Flow      `json:"ticks,omitempty"`
@@ -89,6 +91,9 @@ func (ts *Tallies) add(o *workload.Outcome, start, end clock.Time) {
 	switch o.Class {
 	case workload.Bystander:
 		element(&ts.Seconds, int(o.Due.Sub(start)/time.Second)).Record(took, failed)
+		if !failed {
+			ts.Breakdown.record(o)
+		}
 	case workload.Waiter, workload.Fee:
 		if !failed {
 			t.widen(o.Acquired.Sub(start), o.Released.Sub(start))
@@ -156,6 +161,7 @@ func (ts *Tallies) merge(other Tallies) {
 			t.addError(text, n)
 		}
 	}
+	ts.Breakdown.merge(other.Breakdown)
 	for i, h := range other.Seconds {
 		element(&ts.Seconds, i).Merge(h)
 	}

@@ -76,7 +76,9 @@ type Outcome struct {
 	Err      error
 
 	LongestCall time.Duration    // of a short transaction, granted or not
-	CallTimes   [6]time.Duration // and its first few calls, of which
+	SlowestIn   keyspace.Table   // the first table of that call
+	Queued      time.Duration    // how long its granted calls stood in queues
+	CallTimes   [6]time.Duration // its first few calls, of which
 	Timed       int              // so many are filled in
 	NeedsLost   bool             // it wants a key of which Env.Lost is true
 	Yields      int              // attempts that yielded
