@@ -103,22 +103,16 @@ func TestPreparedLocksGoToNoRival(t *testing.T) {
 	t.Parallel()
 	for _, kind := range preparedKinds {
 		t.Run(kind, func(t *testing.T) {
-			for range 3 { // a short run may end before any Prepare has returned, and then it shows nothing
-				r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 1, Live: io.Discard, Kinds: []string{kind},
-					Nodes: 5, Clients: 2, Shards: 16, Rate: 200, Faults: 2, Gap: 3 * time.Second, Stalls: 2 * time.Second})
-				if err != nil {
-					t.Fatal(err)
-				}
-				if !r.Held() {
-					t.Fatal(r)
-				}
-				evidence := r.Report.Verdicts[check.KeptPrepared].Evidence
-				t.Logf("%d prepared transactions, and %d recoveries", evidence, r.Recoveries)
-				if evidence > 0 {
-					return
-				}
+			r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 1, Live: io.Discard, Kinds: []string{kind},
+				Nodes: 5, Clients: 2, Shards: 16, Rate: 200, Faults: 2, Gap: 3 * time.Second, Stalls: 2 * time.Second})
+			if err != nil {
+				t.Fatal(err)
 			}
-			t.Fatal("no run had a prepared transaction")
+			evidence := r.Report.Verdicts[check.KeptPrepared].Evidence
+			t.Logf("%d prepared transactions, and %d recoveries", evidence, r.Recoveries)
+			if !r.Held() || evidence == 0 {
+				t.Fatal(r)
+			}
 		})
 	}
 }

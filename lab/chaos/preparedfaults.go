@@ -15,8 +15,15 @@ import (
 
 // These faults take away what prepared locks rest on: both copies of a shard, the raft group, or every process.
 
-// awaitPrepared gives the clients a few seconds to have a prepared transaction, whose Prepare has most likely returned.
+// awaitFirstPrepare keeps such a fault back until there is a promise for it to break, or the traffic is over.
+func (r *run) awaitFirstPrepare() {
+	for !r.hasPrepared.Load() && time.Now().Before(r.end) && workload.Sleep(r.ctx, 10*ms) {
+	}
+}
+
+// awaitPrepared then gives the clients a few seconds to have a transaction that is prepared just now.
 func (r *run) awaitPrepared(s step) {
+	r.awaitFirstPrepare()
 	ctx, cancel := context.WithTimeout(r.ctx, 5*time.Second)
 	defer cancel()
 	for ctx.Err() == nil {
@@ -52,6 +59,7 @@ func namesOf(nodes []int) (names []string) {
 
 // isolateHolders leaves both copies in memory, so the shard must come back with no recovery.
 func (r *run) isolateHolders(s step) error {
+	r.awaitFirstPrepare()
 	holders := namesOf(r.holders(s))
 	return r.hold(s, strings.Join(holders, ","), apart(holders, r.everyone())...)
 }
@@ -100,6 +108,7 @@ func (r *run) restartTogether(s step, nodes []int, signal os.Signal) (err error)
 
 // closeCluster is an operator who closes the cluster whatever state it is in, and leaves it to the database to reopen.
 func (r *run) closeCluster(s step) error {
+	r.awaitFirstPrepare()
 	defer r.begin(s, "at "+nodeName(s.node))()
 	r.closedByOperator.Store(true)
 	ctx, cancel := context.WithTimeout(r.ctx, s.length)

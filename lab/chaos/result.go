@@ -55,6 +55,9 @@ func (r *run) noteProgress(client string, p traffic.Progress) {
 	r.second.Committed += p.Committed
 	r.result.Committed += p.Committed
 	r.result.Settled += p.Settled
+	if p.Prepared > 0 {
+		r.hasPrepared.Store(true)
+	}
 	for err, n := range p.Failed {
 		r.second.Failed += n
 		r.result.Failed[err] += n

@@ -66,6 +66,7 @@ type run struct {
 
 	stopDatabase     func()
 	closedByOperator atomic.Bool
+	hasPrepared      atomic.Bool // some client's Prepare has returned nil
 
 	mu         sync.Mutex
 	nodeStarts int

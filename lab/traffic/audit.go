@@ -102,7 +102,7 @@ func (t Client) audit(ctx context.Context, out *history.Writer, tally *tally) (e
 		})
 	}
 	lanes := []func(context.Context, *history.Recorder, *rand.Rand){new(durableLane).play, new(durableLane).play,
-		preparer{t.Seeds, append(t.Options.list(), options...), a.network, out, t.log()}.play}
+		preparer{t.Seeds, append(t.Options.list(), options...), a.network, out, t.log(), tally}.play}
 	for i, play := range lanes {
 		loop(96+i, func(dice *rand.Rand) {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), Patience)

@@ -22,6 +22,7 @@ type preparer struct {
 	network *network
 	out     *history.Writer
 	log     undecidedLog
+	tally   *tally
 }
 
 func (w preparer) Run(ctx context.Context, env *workload.Env) {
@@ -50,6 +51,7 @@ func (w preparer) play(ctx context.Context, heir *history.Recorder, r *rand.Rand
 		must(w.log.decide(u))
 		return
 	}
+	w.tally.notePrepared()
 	switch r.IntN(3) {
 	case 0:
 		first.Close()

@@ -57,7 +57,8 @@ type Client struct {
 type Progress struct {
 	Committed  int            `json:"committed"` // bystanders
 	Failed     map[string]int `json:"failed,omitempty"`
-	Settled    int            `json:"settled,omitempty"` // whole settlements
+	Settled    int            `json:"settled,omitempty"`  // whole settlements
+	Prepared   int            `json:"prepared,omitempty"` // calls to Prepare that have returned nil
 	Goroutines int            `json:"goroutines"`
 	LiveHeap   int64          `json:"live_heap"`
 	Idle       bool           `json:"idle,omitempty"` // the last line: all has ended, and the clients are still open
@@ -153,7 +154,7 @@ func (t Client) Record(ctx context.Context, progress io.Writer) (err error) {
 	if t.Shards != 0 && t.Shards != shards {
 		return fmt.Errorf("the cluster has %d shards, not %d", shards, t.Shards)
 	}
-	tally.printDuring(func() { t.nights(ctx, env, end, shards, out) })
+	tally.printDuring(func() { t.nights(ctx, env, end, shards, out, tally) })
 	tally.countLeft(clients...)
 	runtime.GC()
 	runtime.GC() // the first only sets aside what is in the pools
@@ -190,12 +191,12 @@ func dial(ctx context.Context, seeds []string, until clock.Time, options ...rowl
 }
 
 // nights starts each night on time, while the last transactions of the one before finish.
-func (t Client) nights(ctx context.Context, env workload.Env, end clock.Time, shards int, out *history.Writer) {
+func (t Client) nights(ctx context.Context, env workload.Env, end clock.Time, shards int, out *history.Writer, tally *tally) {
 	var all sync.WaitGroup
 	for start := clock.Now(); start < end && ctx.Err() == nil; start = start.Add(nightLength) {
 		env.Start, env.End, env.Seed = start, min(start.Add(nightLength), end), keyspace.Mix(env.Seed)
 		night := env
-		load := t.load(night.End.Sub(start), shards, out)
+		load := t.load(night.End.Sub(start), shards, out, tally)
 		all.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, night.End.Sub(clock.Now())+Patience)
 			defer cancel()
@@ -206,7 +207,7 @@ func (t Client) nights(ctx context.Context, env workload.Env, end clock.Time, sh
 	all.Wait()
 }
 
-func (t Client) load(length time.Duration, shards int, out *history.Writer) workload.Workload {
+func (t Client) load(length time.Duration, shards int, out *history.Writer, tally *tally) workload.Workload {
 	// At 40,000 a second, a whole night settles 4 and 3 million rows.
 	shorts := t.Rate * length.Seconds()
 	settlements := workload.Settlements(1+int64(shorts/0.3), 1+int64(shorts/0.4))
@@ -226,7 +227,7 @@ func (t Client) load(length time.Duration, shards int, out *history.Writer) work
 	callers := 4 + int(t.Rate/1000)/max(t.Parts, 1)
 	if !t.NoTraps {
 		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, mixedTangle{callers, t.Shards != 0}, tableLocks{t.Shards != 0}, queues{},
-			durables{lanes: 2}, preparer{t.Seeds, t.Options.list(), new(network), out, t.log()})
+			durables{lanes: 2}, preparer{t.Seeds, t.Options.list(), new(network), out, t.log(), tally})
 	}
 	if t.Shards != 0 {
 		spread := workload.Day(t.Rate/20, t.Tables)
@@ -260,6 +261,12 @@ func (t *tally) add(o workload.Outcome) {
 		}
 		t.Failed[history.OutcomeOf(o.Err).String()]++
 	}
+}
+
+func (t *tally) notePrepared() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.Prepared++
 }
 
 // printDuring prints once a second, until work returns.
