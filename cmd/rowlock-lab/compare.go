@@ -23,13 +23,40 @@ var peers = map[string]bench.Starter{"echo": peer.Echo(self, "compare", "serve-e
 
 func init() {
 	cmd := compareCommand()
-	cmd.AddCommand(serveEchoCommand(), reportCommand())
+	cmd.AddCommand(serveEchoCommand(), reportCommand(), besideEchoCommand())
 	for name, start := range peers {
 		one := bench.Command(start)
 		one.Use, one.Short = name+" WORKLOAD", "Run one workload of rowlock bench on "+name
 		cmd.AddCommand(one)
 	}
 	root.AddCommand(cmd)
+}
+
+// besideEchoCommand is rowlock bench with an echo for --floors, which the operator's binary does not have.
+func besideEchoCommand() *cobra.Command {
+	var cmd *cobra.Command
+	cmd = bench.Command(func(ctx context.Context, c bench.Config) (sys *bench.System, err error) {
+		binary, remove := "", func() {}
+		if len(c.Addr) == 0 {
+			if binary, remove, err = findRowlock(cmd); err != nil {
+				return nil, err
+			}
+		}
+		if sys, err = bench.Rowlock(binary)(ctx, c); err != nil {
+			remove()
+			return nil, err
+		}
+		stop := sys.Stop
+		sys.Echo, sys.Stop = peers["echo"], func() {
+			stop()
+			remove()
+		}
+		return sys, nil
+	})
+	cmd.Use, cmd.Short = "rowlock WORKLOAD", "Run one workload of rowlock bench, and for --floors repeat it on echoes that it starts"
+	rowlockFlag(cmd)
+	cmd.PersistentFlags().AddFlag(cmd.Flag("rowlock"))
+	return cmd
 }
 
 func compareCommand() *cobra.Command {

@@ -47,6 +47,8 @@ func TestWorkloadsOnACluster(t *testing.T) {
 		{"night --partitions 4 --lock-all --rate 300 --rows 20000 --no-day", map[string][2]bench.Number{"rows_settled": {20_000, 20_000}, "entries_retained": {2, 502}}},
 		{"night --public-api --rate 200 --rows 5000 --no-day", map[string][2]bench.Number{"rows_settled": {5000, 5000}}},
 		{"night --single-requests --rate 200 --rows 5000 --no-day", map[string][2]bench.Number{"rows_settled": {5000, 5000}}},
+		{"ledger --rate 500 --rows 20000,10000 --inside 0.05 --no-day --floors 200ms", map[string][2]bench.Number{
+			"rows_settled": {30_000, 30_000}, "entries_retained": {10_000, 10_000}, "generator_cpu_per_txn_us": {1, 1e6}}},
 		{"rings --rate 500 --ring-size 2-40", map[string][2]bench.Number{"rings_with_one_victim": {5, 40}}},
 		// On a fast machine transfers deadlock only if two queue behind a third. This seed has five such bursts, and seed 1 only one.
 		{"bank --rate 0 --transfers 100 --accounts 2 --seed 1250909", map[string][2]bench.Number{"transfer_deadlocks": {1, 1e6}}},
@@ -164,13 +166,14 @@ func TestAServerThatLocksNothingIsCaught(t *testing.T) {
 		"day --rate 1 --nope": "unknown flag",
 		"day --generator 2/2": "from 0 to N-1",
 
-		"hot --hold 5ms --partitions 4":  "exclusion was broken",
-		"scattered --rate 0 --rows 1000": "while a settlement held them",
-		"skewed --callers 200":           "exclusion was broken",
-		"deep --callers 200":             "exclusion was broken",
+		"hot --hold 5ms --partitions 4":                                         "exclusion was broken",
+		"scattered --rate 0 --rows 1000":                                        "while a settlement held them",
+		"ledger --rate 1 --floors 0 --no-day --rows 10,1000":                    "while a settlement held them",
+		"skewed --callers 200":                                                  "exclusion was broken",
+		"deep --callers 200":                                                    "exclusion was broken",
 		"rough-night --fault= --callers 200 --tables 1 --rows 1000 --hold 20ms": "exclusion was broken",
-		"rough-night --duration 2s": "only an owner of rowlock",
-		"convoy --stall 1m":         "must outlast",
+		"rough-night --duration 2s":                                             "only an owner of rowlock",
+		"convoy --stall 1m":                                                     "must outlast",
 		"convoy --rate 1000 --one-in 5 --rows 1000 --no-day --fault-at 1s --stall 2s --duration 3100ms": "before the obstacle was released",
 	} {
 		workload, own, _ := strings.Cut(args, " ")

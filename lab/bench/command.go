@@ -21,6 +21,7 @@ import (
 func Command(start Starter) *cobra.Command {
 	var out output
 	var profile string
+	var child bool
 	parent := &cobra.Command{
 		Use:   "bench WORKLOAD",
 		Short: "Measure a workload, and check what was granted",
@@ -33,9 +34,14 @@ It exits non-zero on a wrong answer. A workload only sets defaults, so its parts
 	parent.PersistentFlags().BoolVar(&out.json, "json", false, "print the raw result as JSON, in place of the table")
 	parent.PersistentFlags().StringVar(&out.save, "save", "", "also write that JSON to this `file`")
 	parent.PersistentFlags().StringVar(&profile, "cpu-profile", "", "write a profile of this generator to this `file`")
+	parent.PersistentFlags().BoolVar(&child, childFlag, false, "")
+	parent.PersistentFlags().Lookup(childFlag).Hidden = true
 	for _, p := range presets {
 		c := Defaults(p.name)
 		cmd := &cobra.Command{Use: p.name, Short: p.about, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+			if child {
+				return beChild(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout(), start)
+			}
 			if cmd.Flags().Changed("callers") && !cmd.Flags().Changed("rate") {
 				c.Rate = 0
 			}
@@ -59,6 +65,7 @@ It exits non-zero on a wrong answer. A workload only sets defaults, so its parts
 		c.generatorFlags(cmd.Flags())
 		c.workloadFlags(cmd.Flags())
 		c.hotKeyFlags(cmd.Flags())
+		c.ledgerFlags(cmd.Flags())
 		if p.isRough() {
 			c.roughFlags(cmd.Flags(), p.short.Pattern)
 		}
@@ -128,6 +135,7 @@ func (c *Config) generatorFlags(f *pflag.FlagSet) {
 	f.DurationVar(&c.Warmup, "warmup", c.Warmup, "unmeasured short transactions before that")
 	f.Uint64Var(&c.Seed, "seed", 0, "repeat a run (default: a new seed)")
 	f.IntVar(&c.Clients, "clients", c.Clients, "separate clients in this generator, each with its own links")
+	f.IntVar(&c.Processes, "processes", c.Processes, "divide this generator into so many processes, each with --clients and --callers of its own")
 	f.Func("generator", "be generator `I/N`, counted from 0; rates are shared out among the N", func(s string) error {
 		_, err := fmt.Sscanf(s, "%d/%d", &c.Generator, &c.Of)
 		return err
@@ -155,7 +163,7 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.DurationVar(&c.Hold, "hold", c.Hold, "how long a short transaction keeps its locks")
 	f.DurationVar(&c.LockTimeout, "lock-timeout", c.LockTimeout, "fail a short transaction's call after this long")
 	f.BoolVar(&c.LockAll, "lock-all", false, "short transactions make one call, by LockAll, and not one for each table; only the Go client has it")
-	f.BoolVar(&c.ValidateFirst, "validate", false, "short transactions call Validate before they hold their locks")
+	f.BoolVar(&c.ValidateFirst, "validate", c.ValidateFirst, "short transactions call Validate before they hold their locks")
 	f.DurationVar(&c.TrustLease, "trust-lease", 0, "with --validate: ask no owner if HeldUntil is at least this far ahead")
 	f.IntVar(&c.Open, "open", 0, "idle transactions that hold 15 keys each throughout")
 

@@ -38,6 +38,7 @@ type Config struct {
 	Duration  time.Duration `json:"duration_ns"`
 	Warmup    time.Duration `json:"warmup_ns"`
 	Clients   int           `json:"clients"`
+	Processes int           `json:"processes"`
 	Generator int           `json:"generator"` // from 0
 	Of        int           `json:"generators"`
 	StartAt   time.Time     `json:"-"`
@@ -98,6 +99,7 @@ type Config struct {
 	Scale float64 `json:"scale,omitempty"`
 
 	HotKey
+	Floors
 }
 
 // A preset is a named workload: a kind of short transaction, and defaults for the flags.
@@ -116,6 +118,7 @@ var presets = append([]preset{
 		"bystander_p99_us", day, func(c *Config) {
 			c.Rows, c.Scatter, c.Budget = []int64{8_000_000, 3_000_000}, string(workload.TenthInts), 16_000_000
 		}},
+	ledgerPreset,
 	{"day", "Short transactions alone", "bystander_p99_us", day, func(*Config) {}},
 	{"rings", "Planted deadlocks over daytime traffic", "ring_p99_us", day, func(c *Config) { c.Rings, c.Clients = 20, 8 }},
 	{"bank", "Transfers that deadlock by themselves, over daytime traffic", "transfer_p99_us", day, func(c *Config) { c.Transfers = 2000 }},
@@ -181,7 +184,7 @@ func presetNamed(name string) preset {
 func Defaults(name string) Config {
 	p := presetNamed(name)
 	c := Config{Workload: name, Nodes: 4, Shards: 64, Budget: keyspace.DefaultBudget, LockMemory: 2 << 30,
-		Duration: 30 * time.Second, Warmup: 2 * time.Second, Clients: 4, Of: 1,
+		Duration: 30 * time.Second, Warmup: 2 * time.Second, Clients: 4, Processes: 1, Of: 1,
 		Rate: p.short.Rate, Callers: p.short.Callers, Tables: p.short.Tables, TableSkew: p.short.TableSkew, KeySkew: p.short.KeySkew, Hold: p.short.Hold,
 		LockTimeout: p.short.LockTimeout, HotTables: p.short.HotTables, ByBegin: beginAll, StallFor: 3 * time.Second,
 		CallSize: 1000, Shape: string(workload.Spaced), Inside: 0.001,
@@ -197,6 +200,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("no workload %q", c.Workload)
 	case c.Duration <= 0 || c.Clients < 1 || c.Tables < 1 || c.CallSize < 1 || c.Nodes < 1:
 		return errors.New("--duration, --clients, --tables, --call-size and --nodes must be positive")
+	case c.Processes < 1 || c.Processes > 1 && (c.Rate == 0 && c.Callers == 0 || c.Workload == "large-step" || c.Obstacle != "" || c.needsPeak()):
+		return errors.New("--processes must be positive, and several are only for short transactions at a given --rate or with --callers")
 	case min(c.Rate, c.Rings, c.Transfers, c.Inside, c.KeyChecks) < 0 || min(c.Callers, c.Herd, c.Open, c.Keys) < 0 || c.Stagger < 0:
 		return errors.New("rates, counts and times cannot be negative")
 	case c.RingMin < 2 || c.RingMax < c.RingMin || c.RingMax > workload.MaxRing:
@@ -232,7 +237,7 @@ func (c Config) Validate() error {
 	case c.HotTables >= c.Tables:
 		return errors.New("--hot-tables must be fewer than --tables")
 	}
-	return cmp.Or(c.validateFault(), c.validateShares(), c.validateObstacle(), c.validateHotKey())
+	return cmp.Or(c.validateFault(), c.validateShares(), c.validateObstacle(), c.validateHotKey(), c.validateLedger())
 }
 
 func (c Config) validateFault() error {
@@ -249,9 +254,9 @@ func (c Config) validateFault() error {
 		return errors.New("only an owner that the run started can be killed or paused: with --addr, do it yourself and give --fault outside")
 	case len(c.WillLose) > 0 && (c.Fault != outsideFault || slices.Min(c.WillLose) < 0 || slices.Max(c.WillLose) >= c.Shards):
 		return errors.New("--will-lose goes with --fault outside, and they must be below --shards")
-	case c.Fault == exactSettlement && (c.Budget < exactRows || c.Of > 1):
+	case c.Fault == exactSettlement && (c.Budget < exactRows || c.Of*c.Processes > 1):
 		return fmt.Errorf("--fault settle is for one generator, and needs a --budget of %d", exactRows)
-	case c.Fault == cutOwner && c.Of > 1:
+	case c.Fault == cutOwner && c.Of*c.Processes > 1:
 		return errors.New("--fault cut is for one generator")
 	case c.Fault == idleHolder && pattern != workload.SkewedCalls && pattern != workload.DeepCalls:
 		return errors.New("--fault idle is for skewed and deep")
@@ -338,6 +343,9 @@ func (c Config) short() workload.Short {
 // Settlements returns the large transactions that c runs.
 func (c Config) Settlements() []workload.Settlement {
 	all := workload.Settlements(c.Rows[:min(len(c.Rows), c.Tables)]...)
+	if c.isLedger() {
+		all = workload.LedgerSettlements(c.Rows...)
+	}
 	for i := range all {
 		all[i].CallSize, all[i].Shape, all[i].Shuffled = c.CallSize, workload.Shape(c.Shape), c.Shuffled
 		if c.Scatter != "" {

@@ -71,13 +71,14 @@ func (r *Result) Figures() []Figure {
 		if r.Config.Obstacle != "" {
 			prefix = "no_waiters_"
 		}
-		for _, name := range []string{"bystander_p50_us", "bystander_p99_us", "bystander_p999_us", "worst_second_p99_us", "failed", "server_cpu_per_txn_us",
+		for _, name := range []string{"bystander_p50_us", "bystander_p99_us", "bystander_p999_us", "worst_second_p99_us", "failed", "server_cpu_per_txn_us", "client_cpu_per_txn_us",
 			"during_p50_us", "during_p99_us", "during_server_cores", "during_client_cores", "fees_per_s"} {
 			if value, ok := r.Day.Figure(name); ok {
 				fs.add(prefix+name, float64(value))
 			}
 		}
 	}
+	r.floorFigures(&fs)
 	fs.add("conflicts", float64(r.Conflicts))
 	return fs
 }

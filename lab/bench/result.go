@@ -33,6 +33,9 @@ type Result struct {
 	Bulk  *Bulk   `json:"bulk,omitempty"`
 	Day   *Result `json:"day,omitempty"` // the same without settlements; of a convoy, the same without waiters
 
+	Echo  *Result `json:"echo,omitempty"`  // the short transactions alone, on the echo
+	Alone *Result `json:"alone,omitempty"` // and on no service
+
 	LargeStep *LargeStep `json:"large_step,omitempty"`
 }
 
@@ -79,6 +82,7 @@ func (r *Result) entries() int {
 func (r *Result) Merge(o *Result) error {
 	same := o.Config
 	same.Generator, same.Addr, same.GeneratorCores = r.Config.Generator, r.Config.Addr, r.Config.GeneratorCores
+	same.EchoAddr = r.Config.EchoAddr
 	if !reflect.DeepEqual(same, r.Config) || (r.Day == nil) != (o.Day == nil) || len(r.Client) != len(o.Client) {
 		return errors.New("it is from a run with other flags")
 	}
@@ -95,11 +99,17 @@ func (r *Result) Merge(o *Result) error {
 		r.Client[i].Add(u)
 	}
 	r.merge(o.Tallies)
-	if r.Day != nil {
-		return r.Day.Merge(o.Day)
+	for i, repeat := range r.repeats() {
+		if other := o.repeats()[i]; repeat != nil && other != nil {
+			if err := repeat.Merge(other); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
+
+func (r *Result) repeats() []*Result { return []*Result{r.Day, r.Echo, r.Alone} }
 
 // MarshalJSON puts the derived figures before the raw record.
 func (r *Result) MarshalJSON() ([]byte, error) {

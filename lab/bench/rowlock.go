@@ -32,7 +32,7 @@ func Rowlock(binary string) Starter {
 				sys.PIDs = append(sys.PIDs, n.PID)
 			}
 		}
-		sys.Cluster.seeds, sys.Cluster.certs = seeds, c.Certs
+		sys.Addrs, sys.Cluster.seeds, sys.Cluster.certs = seeds, seeds, c.Certs
 		if c.RoundTrip > 0 || c.Fault == cutOwner {
 			network, stop := newNetwork(c.RoundTrip), sys.Stop
 			sys.Cluster.network, sys.Stop = network, func() {
@@ -117,7 +117,10 @@ func Dial(seeds []string, opts ...rowlock.Option) func(context.Context) (Conn, e
 	}
 }
 
-// survey sets the policy and learns the nodes and the bound. Only the first generator does:
+// indexBudget is what docs/engines.md advises for an index.
+const indexBudget = 16_000_000
+
+// survey sets the settlements' tables up, and learns the nodes and the bound. Only the first generator does:
 // hundreds of them would each have every node asked.
 func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
 	if c.Generator > 0 {
@@ -133,8 +136,15 @@ func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
 	}
 	sys.Cluster.admin, sys.Cluster.status = admin, status
 	for _, s := range c.Settlements() {
+		change := api.TableChange{Table: s.Table.String()}
 		if c.Policy != "" {
-			if _, err := admin.SetTable(ctx, seeds[0], api.TableChange{Table: s.Table.String(), Policy: &c.Policy}); err != nil {
+			change.Policy = &c.Policy
+		}
+		if s.Scatter != "" { // its range would take in the whole table
+			change.Budget = new(max(int(s.Rows), indexBudget))
+		}
+		if change.Policy != nil || change.Budget != nil {
+			if _, err := admin.SetTable(ctx, seeds[0], change); err != nil {
 				return err
 			}
 		}

@@ -19,6 +19,8 @@ type System struct {
 	Name         string
 	Connect      func(context.Context) (Conn, error)
 	Usage        func(ctx context.Context, afterGC bool) Usage // of all its servers
+	Addrs        []string                                      // where other generators find it
+	Echo         Starter                                       // starts the echo that it is shown beside; may be nil
 	PIDs         []int                                         // the servers to pin, each to cores of its own
 	Stop         func()
 	Cluster      *Cluster // nil unless the system is rowlock

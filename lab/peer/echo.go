@@ -14,10 +14,8 @@ import (
 func Echo(command ...string) bench.Starter {
 	return func(ctx context.Context, c bench.Config) (*bench.System, error) {
 		return run(func(g *group) (*bench.System, error) {
-			sys := &bench.System{Name: "echo", LocksNothing: true, Connect: bench.Dial(c.Addr),
-				Usage: func(context.Context, bool) bench.Usage { return bench.Usage{Missing: 1} }}
 			if len(c.Addr) > 0 {
-				return sys, nil
+				return bench.EchoAt(c.Addr), nil
 			}
 			addrs := make([]string, c.Nodes)
 			for i := range addrs {
@@ -33,7 +31,8 @@ func Echo(command ...string) bench.Starter {
 					return nil, err
 				}
 			}
-			sys.Connect, sys.Usage, sys.PIDs = bench.Dial(addrs), g.usage, g.pids
+			sys := bench.EchoAt(addrs)
+			sys.Usage, sys.PIDs = g.usage, g.pids
 			return sys, nil
 		})
 	}

@@ -23,6 +23,7 @@ type Settlement struct {
 	Shape    Shape
 	Mode     keyspace.Mode // zero for Exclusive
 	Shuffled bool          // within each call
+	Scatter  KeyKind       // if set, each row has a random key of this kind
 
 	// Probes is how many of its rows others ask for once it has them all. That checks keys which no range shows to be held.
 	Probes int
@@ -70,14 +71,23 @@ func (s Settlement) Row(i int64) int64 {
 	return DaytimeKeys + i
 }
 
+func (s Settlement) key(row int64) keyspace.Key {
+	if s.Scatter == "" {
+		return keyspace.Int(row)
+	}
+	return Scatter{Kind: s.Scatter, Rows: s.Rows}.Key(keyspace.Int(row))
+}
+
 // AppendRows appends the keys of the call that begins with row i.
 func (s Settlement) AppendRows(keys []keyspace.Key, i int64) []keyspace.Key {
 	start, r := len(keys), dice(uint64(s.Table), uint64(i))
 	for end := min(i+int64(s.CallSize), s.Rows); i < end; i++ {
-		keys = append(keys, keyspace.Int(s.Row(i)))
+		keys = append(keys, s.key(s.Row(i)))
 	}
 	if added := keys[start:]; s.Shuffled {
 		r.Shuffle(len(added), func(a, b int) { added[a], added[b] = added[b], added[a] })
+	} else if s.Scatter != "" {
+		keyspace.Sort(added)
 	}
 	return keys
 }
@@ -93,7 +103,7 @@ func (s Settlement) lastDue(env *Env, t clock.Time) int64 {
 
 // settledRow draws one of the rows that are due to be settled at time t.
 func (s Settlement) settledRow(r *rand.Rand, env *Env, t clock.Time) call {
-	return call{s.Table, keyspace.Exclusive, []keyspace.Key{keyspace.Int(s.Row(r.Int64N(s.lastDue(env, t) + 1)))}}
+	return call{s.Table, keyspace.Exclusive, []keyspace.Key{s.key(s.Row(r.Int64N(s.lastDue(env, t) + 1)))}}
 }
 
 // inside draws a key from the part of the span that is due to be settled at time t.
@@ -104,7 +114,7 @@ func (s Settlement) inside(r *rand.Rand, env *Env, t clock.Time) (call, Class) {
 	if i := sort.Search(int(last), func(i int) bool { return s.Row(int64(i)) >= key }); s.Row(int64(i)) == key {
 		class = WantedRow
 	}
-	return call{s.Table, keyspace.Exclusive, []keyspace.Key{keyspace.Int(key)}}, class
+	return call{s.Table, keyspace.Exclusive, []keyspace.Key{s.key(key)}}, class
 }
 
 // Run implements Workload.
@@ -164,7 +174,7 @@ func (s Settlement) probe(ctx context.Context, env *Env) []Outcome {
 			txn, row := env.client(uint64(i)).Begin(Options{Class: Trespass}), s.Row(s.Rows*int64(i)/int64(s.Probes))
 			lockCtx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
-			_, err := txn.Lock(lockCtx, s.Table, keyspace.Exclusive, []keyspace.Key{keyspace.Int(row)})
+			_, err := txn.Lock(lockCtx, s.Table, keyspace.Exclusive, []keyspace.Key{s.key(row)})
 			now := clock.Now()
 			outcomes[i] = Outcome{Class: Trespass, Due: now, Begun: now, Acquired: now, Released: now, Err: err}
 			_ = txn.Release(ctx) // the answer has been noted
