@@ -147,6 +147,8 @@ func (in *intake) start(ctx context.Context, c *command, asked *pb.Command, begi
 			return errNotFirst
 		}
 		return in.attach(c, r.Attach, asked.Txn)
+	case *pb.Command_Share, *pb.Command_Join:
+		return in.enlist(ctx, c, asked, begins)
 	}
 	if begins {
 		c.session, err = in.begin(ctx, asked)
@@ -155,7 +157,15 @@ func (in *intake) start(ctx context.Context, c *command, asked *pb.Command, begi
 	}
 	if err != nil {
 		return err
-	} else if c.session.wouldPassPrepare(asked) {
+	} else if c.session.team != nil {
+		return in.startInTeam(ctx, c, asked, cost)
+	}
+	return in.startCall(ctx, c, asked, cost)
+}
+
+// startCall is start for a command whose session is known.
+func (in *intake) startCall(ctx context.Context, c *command, asked *pb.Command, cost int64) error {
+	if c.session.wouldPassPrepare(asked) {
 		return errPassesPrepare
 	} else if asked.GetLock() == nil && len(asked.Ints) > 0 {
 		return fmt.Errorf("%w: only lock takes ints", rowlock.ErrInvalid)
@@ -166,12 +176,16 @@ func (in *intake) start(ctx context.Context, c *command, asked *pb.Command, begi
 }
 
 func (in *intake) begin(ctx context.Context, asked *pb.Command) (*session, error) {
+	return in.beginWith(ctx, asked, beginAnew)
+}
+
+func (in *intake) beginWith(ctx context.Context, asked *pb.Command, open opener) (*session, error) {
 	r := asked.Begin
 	if asked.RetryOf != 0 {
 		r = cmp.Or(r, new(pb.BeginRequest))
 		r.RetryOf = in.stream.handleOf(asked.RetryOf)
 	}
-	return in.stream.gateway.begin(ctx, r, place{in.stream, asked.Txn}, beginAnew)
+	return in.stream.gateway.begin(ctx, r, place{in.stream, asked.Txn}, open)
 }
 
 // mark answers once the latest first call has left its lobby. A caller that waits for marks then keeps a surge on its own side, where it costs the node nothing.
@@ -385,10 +399,16 @@ func (in *intake) launch() {
 
 // inBackground gives a command that is rare, and has several steps, a goroutine.
 func (in *intake) inBackground(c *command, do func(context.Context) (*pb.Answer, error)) error {
-	st := in.stream
-	if err := in.pay(c, goroutineCost, true); err != nil {
-		return err
+	err := in.pay(c, goroutineCost, true)
+	if err == nil {
+		in.detach(c, do)
 	}
+	return err
+}
+
+// detach is inBackground for a command whose goroutine has been paid for.
+func (in *intake) detach(c *command, do func(context.Context) (*pb.Answer, error)) {
+	st := in.stream
 	ctx, cancel := context.WithCancel(arrive(context.Background(), st.who, st.payer, nil))
 	c.cancel, in.ready = cancel, append(in.ready, c)
 	in.launch()
@@ -398,14 +418,17 @@ func (in *intake) inBackground(c *command, do func(context.Context) (*pb.Answer,
 		st.reply(c, answer, err)
 		st.deliver()
 	}()
-	return nil
 }
 
 func (in *intake) cancel(id uint64) {
 	if len(in.ready) > 0 && id >= in.ready[0].id {
 		in.launch()
 	}
-	st := in.stream
+	in.stream.cancel(id, context.Canceled)
+}
+
+// cancel withdraws a command that has been launched.
+func (st *stream) cancel(id uint64, why error) {
 	st.mu.Lock()
 	c := st.out[id]
 	isNews := c != nil && !c.cancelled
@@ -414,7 +437,7 @@ func (in *intake) cancel(id uint64) {
 	}
 	st.mu.Unlock()
 	if isNews && c.cancel == nil {
-		c.Withdraw(context.Canceled)
+		c.Withdraw(why)
 	} else if isNews {
 		c.cancel()
 	}

@@ -42,9 +42,9 @@ const maxRequestBytes = 1 << 20
 
 // Config describes a Gateway.
 type Config struct {
-	Node    string        // its name, which every answer bears in the header Rowlock-Node
-	Cluster func() string // its cluster's id, once it has joined
-	Seeds   []string
+	Node    string           // its name, which every answer bears in the header Rowlock-Node
+	Cluster func() string    // its cluster's id, once it has joined
+	Seeds   []string         // its own address first
 	Options []rowlock.Option // for Dial
 	Ready   func() error     // what health checks report
 	CutOff  func() bool      // whether the node is without a lease; nil if it never is
@@ -60,6 +60,7 @@ type Config struct {
 // A Gateway sends nothing and starts nothing until a caller begins a transaction.
 type Gateway struct {
 	node     string
+	addr     string
 	cluster  func() string
 	ready    func() error
 	cutOff   func() bool
@@ -68,6 +69,7 @@ type Gateway struct {
 	locate   func(string) (string, error)
 	tls      func() *tls.Config
 	sessions *registry
+	teams    teams
 	clients  clients
 }
 
@@ -81,7 +83,7 @@ func New(config Config) *Gateway {
 		config.Locate = func(string) (string, error) { return "", errors.New("this node knows no others") }
 	}
 	return &Gateway{
-		node: config.Node, cluster: config.Cluster, ready: config.Ready, cutOff: config.CutOff, locate: config.Locate, tls: config.TLS,
+		node: config.Node, addr: config.Seeds[0], cluster: config.Cluster, ready: config.Ready, cutOff: config.CutOff, locate: config.Locate, tls: config.TLS,
 		closer: config.Closer, setTable: config.SetTable,
 		sessions: sessions, clients: clients{config: config, closing: sessions.forgetThoseOf},
 	}
