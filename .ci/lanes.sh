@@ -1,4 +1,4 @@
-# Runs commands side by side, each on cores that no other has. .ci/run sources this.
+# Runs commands side by side, each on cores that no other has. .ci/run sources this, and defines clean_up and free_disk.
 
 waiting=()                  # "CORES COMMAND...", in the order of the calls to lane
 failed=()                   # a report for each lane that has
@@ -15,7 +15,7 @@ lane() { waiting+=("$(($1 < ${#idle[@]} ? $1 : ${#idle[@]})) ${*:2}"); }
 run_lanes() {
 	local pid
 	logs=$(mktemp -d)
-	trap stop_lanes EXIT
+	trap 'stop_lanes; clean_up' EXIT
 	while ((${#waiting[@]} + ${#running[@]})); do
 		start_lanes_that_fit # in a condition, this would switch off "set -e" in every lane
 		sleep 0.2
@@ -23,7 +23,7 @@ run_lanes() {
 			kill -0 "$pid" 2>/dev/null || report_lane "$pid"
 		done
 	done
-	trap - EXIT
+	trap clean_up EXIT
 	rm -r "$logs"
 }
 
@@ -58,7 +58,7 @@ report_lane() {
 	wait "$pid" || outcome=FAILED
 	read -r began cores command <<<"${running[$pid]}"
 	unset 'running[$pid]'
-	printf '\n== %s: %s in %d s on cores %s (at %d s)\n' "$command" $outcome $((SECONDS - began)) "$cores" "$SECONDS"
+	printf '\n== %s: %s in %d s on cores %s (at %d s, with %s free)\n' "$command" $outcome $((SECONDS - began)) "$cores" "$SECONDS" "$(free_disk)"
 	cat "$logs/$pid"
 	[ $outcome = passed ] || failed+=("$command"$'\n'"$(grep -aEv '^ *time=' "$logs/$pid" | grep -a -m4 -A3 -e '--- FAIL' | cut -c-300 || true)")
 	idle+=(${cores//,/ })

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,7 +18,8 @@ import (
 func TestTPCCStaysConsistentThroughFaults(t *testing.T) {
 	s := must(start(t.Context(), config{dir: t.TempDir(), fronts: 3}))
 	t.Cleanup(func() { s.stop() })
-	tool := strings.TrimSpace(output(t, "go", "tool", "-modfile=tools.mod", "-n", "go-tpc"))
+	tool := filepath.Join(t.TempDir(), "go-tpc")
+	output(t, "go", "build", "-modfile=tools.mod", "-o", tool, "github.com/pingcap/go-tpc/cmd/go-tpc")
 	tpcc := func(front int, args ...string) []string {
 		return append([]string{"tpcc", "--warehouses", "1", "--port", strconv.Itoa(s.ports[front])}, args...)
 	}

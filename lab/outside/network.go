@@ -28,9 +28,9 @@ func (w *world) network() {
 	must(0, os.MkdirAll("/run/netns", 0o755))
 	must(0, syscall.Mount("tmpfs", "/run/netns", "tmpfs", 0, "")) // so the namespaces go when this process does
 	must(0, os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
-	shell("", "ip", "route", "add", "blackhole", "10.77.0.0/16")
+	shell("", "ip", "route", "add", "blackhole", "10.88.0.0/16")
 	add := func(name string, subnet int) *host {
-		h := &host{name: name, ip: fmt.Sprintf("10.77.%d.2", subnet)}
+		h := &host{name: name, ip: fmt.Sprintf("10.88.%d.2", subnet)}
 		h.boot()
 		return h
 	}

@@ -102,7 +102,7 @@ func TestPlantedConflictsDifferFromPostgreSQL(t *testing.T) {
 		sources := planted.Read(t, filepath.Join("testdata/planted", name)).Sources
 		test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-run", "PostgreSQL", "../../clustertest")
 		// The flag reaches the build of the nodes too, which must not replace the binary that other tests keep in the user's cache.
-		test.Env = append(test.Environ(), "GOFLAGS=-overlay="+planted.Overlay(t, sources), "XDG_CACHE_HOME="+t.TempDir(), "GOCACHE="+strings.TrimSpace(string(builds)), "ROWLOCK_NO_SKIP=1")
+		test.Env = append(test.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+planted.Overlay(t, sources), "XDG_CACHE_HOME="+t.TempDir(), "GOCACHE="+strings.TrimSpace(string(builds)), "ROWLOCK_NO_SKIP=1")
 		out, _ := test.CombinedOutput()
 		caught := regexp.MustCompile(`the contract names no such difference.*\n.*`).Find(out)
 		if caught == nil {
