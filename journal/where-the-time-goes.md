@@ -1,12 +1,54 @@
 # Where the main job's time goes
 
-- **Problem.** At full size the bystanders' p99 is about 60 times that on one machine, and no run has said what that time is made of.
+- **Problem.** At full size the bystanders' p99 is about 60 times that on one machine, and no run had said what that time is made of.
 - **Options.** Give busy machines less to do, shorten a tail, or change how machines wait for each other.
-- **Choice.** None yet.
-- **Deciding number.** None yet.
-- **Status.** The run is still to be made.
+- **Choice.** Send fewer packets, and take shards from slow machines. The lock table and the disk need no work for this load.
+- **Deciding number.** 97% of a typical bystander's time is spent between its client and an owner, where the owner's own work takes 0.07 ms of each call's 4.8.
+- **Status.** It describes 4be081d1. Repeat the run after each large change.
 
 ## The question for separate machines
 
 With 200 nodes, 40,000 transactions a second and settlements of 8M and 3M rows: how much of a bystander's time is the network's least, how much is full machines, and how much is waiting for locks?
 One machine cannot say, since its packets cost a tenth as much and all its processes share their cores.
+
+## The run
+
+This is the brief's full size: 200 one-core nodes, five of them coordinators, and 200 clients on 20 three-core machines. It is one model-run night of 200 s, by the commands of [docs/scale.md](../docs/scale.md).
+The machines are virtual, and their traffic passes through a tunnel on their own cores. `rowlock bench` prints the parts of a bystander's time. The machines' shares are the differences of `/proc/stat` and of each process's counters, from second 10 to second 180.
+
+| | half | 90% | the last, or the slowest 1% | the limit, and how it was counted | where the time went, up to the 90% | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200 nodes join, from `init` | 2.1 s | 2.6 s | 2.9 s; shards were placed at 3.0 s | a few round trips and one write to disk: under 0.1 s | not measured | They ask again at intervals, so they waited. |
+| 15 crowded owners get relays, from the first load | 1.2 s | 159 s | 187 s | three round trips: 6 ms | waiting: half a second of crowding by rule, after the measure of it has risen | The first eight took 0.8 to 1.3 s. The last were light owners that became crowded only later. |
+| the settlements lock 11M rows | | | 180 s for both, as they are paced | 8,000 calls of 2 ms: 16 s. At the 8.4 ms that a call took: 67 s | waiting for their pace | |
+| the settlements release | | | 35 ms | two round trips: 4 ms | not measured | |
+| **a bystander gets its locks** | **9.7 ms** | 28 ms | **p99 99 ms**, p99.9 338 ms; 5 of 8M were refused | 1.9 calls in turn, of 2 ms each: 3.8 ms. The echo at a fortieth of the load has 6.1, and a p99 of 39 | 10.0 ms: 9.7 under way, 0.27 begun late, 0.04 queued for a lock | 265 ms: 147 under way, 112 queued, 6 begun late. See below |
+| the p99 of each of the 20 client machines | 73 ms | 96 ms | 276 ms | | | The last two lost 14 and 20% of their cores to the host, against a median of 5%. |
+
+So the typical bystander takes 2.5 times the network's least, and 1.6 times what an idle echo does. Its p99 is 2.5 times the idle echo's. Under the same load the echo has 19 and 187 ms, since it has no relays.
+
+| machines (the median, in % of their cores) | computing | sending: system calls, interrupts and the tunnel | disk | taken by the host | idle, waiting for a packet | other |
+| --- | --- | --- | --- | --- | --- | --- |
+| the busiest owner | 15 | 27 | 0 | 2 | 47 | 9 |
+| 15 owners with relays | 5 | 25 | 0 | 3 | 53 | 14 |
+| 50 other owners | 3 | 24 | 0 | 3 | 56 | 14 |
+| 85 relays | 4 | 20 | 0 | 2 | 65 | 9 |
+| 5 coordinators | 11 | 28 | 0 | 2 | 42 | 17 |
+| 46 spare nodes | 0.5 | 3 | 0 | 0.6 | 94 | 2 |
+| 20 client machines | 10 | 31 | 0 | 5 | 44 | 10 |
+
+"Other" is what the kernel counts as busy and charges to neither process. An owner's threads were ready to run but waiting for its one core for 17 to 24% of the time, which is two to seven times what they computed.
+
+## Why the slowest 1% were slow
+
+- **A hot key at its capacity: more work, and waiting for others.** The busiest table's hottest key is wanted 53 times a second, and is held for the rest of its transaction, which is about 18 ms here. A queue that formed at the start grew to 5 s, and took 52 s to drain.
+  The 2,461 bystanders that took over a second did 69% of all queueing. The workload locks its hottest table first, which is the worst order.
+- **Slower machines.** The owner of table 21 lost 22% of its core to the host. That table has 1.2% of the calls, and had 9% of the slowest transactions and all five refusals. Nothing took its shard away.
+- **The machines' own rhythm.** From second 54 on, the p99 was 81 ms in odd seconds of the clock and 52 in even ones. The echo's runs lean the same way, and a count of packets on one machine shows no such rhythm. So we take it to be the tunnel's or the host's.
+
+*A wrong guess:* that this rhythm was the clients' renewals, since all clients had dialled at one moment.
+
+## What stands in the way
+
+Machines spend five to eight times as long on sending as on computing, and a request waits for the core behind the tunnel. So fewer packets are the only gain that is left for the typical bystander, and at most 1.6 times.
+The tail can fall by 2.5 times, if slow machines give up their shards and a hot key is held for fewer round trips.
