@@ -78,7 +78,7 @@ const restartDelay = 100 * ms
 
 // endsNode notes that b ends or pauses its node, and so takes along the transactions of its public API and, if lost, its shards.
 func (a audit) endsNode(b *blow, lost bool) {
-	b.what, b.harm.Nodes = nodeName(b.node), append(b.harm.Nodes, a.cluster.Nodes()[b.node].HTTP)
+	b.what, b.harm.Nodes = nodeName(b.node), append(b.harm.Nodes, a.cluster.Nodes()[b.node].HTTP, a.cluster.Nodes()[b.node].Addr)
 	var spared []int // the shards whose standbys go on
 	for _, n := range b.before.Nodes {
 		if n.Name == b.what && lost {
@@ -91,7 +91,7 @@ func (a audit) endsNode(b *blow, lost bool) {
 }
 
 func (a audit) endsAll(b *blow) {
-	b.harm.Nodes = a.httpAddrs()
+	b.harm.Nodes = append(a.httpAddrs(), a.cluster.Seeds()...)
 	for shard := range a.Shards {
 		b.harm.Shards = append(b.harm.Shards, shard)
 	}

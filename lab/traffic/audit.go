@@ -143,6 +143,13 @@ func (t Client) audit(ctx context.Context, out *history.Writer, tally *tally) (e
 		for i := range AuditShards + workers/2 {
 			loop(128+i, func(dice *rand.Rand) { callers.work(i < AuditShards, dice) })
 		}
+		shares := sharer{t.Seeds, append(t.Options.list(), options...), a.network}
+		loop(120, func(dice *rand.Rand) { shares.transact(ctx, a.Recorder, dice) })
+		loop(121, func(dice *rand.Rand) {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), Patience)
+			defer cancel()
+			shares.play(ctx, a.Recorder, dice)
+		})
 	}
 	if t.Audit.Flood > 0 {
 		return a.flood(options)

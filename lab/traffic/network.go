@@ -9,6 +9,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"rowlock"
 )
 
 // A network is the connections of one process, which can fail with no proxy in their way. Its faults are:
@@ -77,4 +79,18 @@ func (c faultyConn) Read(b []byte) (int, error) {
 func (c faultyConn) Write(b []byte) (int, error) {
 	time.Sleep(c.left("mute"))
 	return c.Conn.Write(b)
+}
+
+// dialDuring gives a client connections only for as long as life lasts.
+func (n *network) dialDuring(life context.Context) rowlock.Option {
+	return rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if life.Err() != nil {
+			return nil, life.Err()
+		}
+		conn, err := n.dial(ctx, addr)
+		if err == nil {
+			context.AfterFunc(life, func() { conn.Close() })
+		}
+		return conn, err
+	})
 }

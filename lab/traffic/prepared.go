@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"time"
 
@@ -32,7 +31,7 @@ func (w preparer) Run(ctx context.Context, env *workload.Env) {
 func (w preparer) play(ctx context.Context, heir *history.Recorder, r *rand.Rand) {
 	life, die := context.WithCancel(context.WithoutCancel(ctx))
 	defer die()
-	client, err := dial(ctx, w.seeds, clock.Now().Add(Patience), append(slices.Clip(w.options), w.dialDuring(life))...)
+	client, err := dial(ctx, w.seeds, clock.Now().Add(Patience), append(slices.Clip(w.options), w.network.dialDuring(life))...)
 	if err != nil {
 		return
 	}
@@ -99,18 +98,4 @@ func must(err error) {
 	if err != nil {
 		panic(err)
 	}
-}
-
-// dialDuring gives a client connections only for as long as life lasts.
-func (w preparer) dialDuring(life context.Context) rowlock.Option {
-	return rowlock.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-		if life.Err() != nil {
-			return nil, life.Err()
-		}
-		conn, err := w.network.dial(ctx, addr)
-		if err == nil {
-			context.AfterFunc(life, func() { conn.Close() })
-		}
-		return conn, err
-	})
 }

@@ -229,6 +229,9 @@ func (t Client) load(length time.Duration, shards int, out *history.Writer, tall
 		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, mixedTangle{callers, t.Shards != 0}, tableLocks{t.Shards != 0}, queues{},
 			durables{lanes: 2}, preparer{t.Seeds, t.Options.list(), new(network), out, t.log(), tally})
 	}
+	if !t.NoTraps && t.Varied {
+		load = append(load, sharer{t.Seeds, t.Options.list(), new(network)})
+	}
 	if t.Shards != 0 {
 		spread := workload.Day(t.Rate/20, t.Tables)
 		spread.Sharded = true

@@ -4,18 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/textproto"
-	"slices"
-	"strings"
 	"time"
 
-	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
-	"rowlock/internal/net/wire"
 )
 
 const (
@@ -35,14 +30,11 @@ func (p *Pool) Admin(ctx context.Context, path string, request, response any) er
 	if err != nil {
 		return fmt.Errorf("%w: %w", holder.ErrInvalid, err)
 	}
-	d := (*p.inUse.Load())[0]
-	if d.ctx.Err() != nil {
+	if (*p.inUse.Load())[0].ctx.Err() != nil {
 		return fmt.Errorf("%w: %w", holder.ErrUnavailable, holder.ErrClosed)
 	}
-	var directory holder.Directory
-	d.With(func(h *holder.Holder, _ clock.Time) { directory = h.Directory() })
-	call := adminCall{driver: d, cluster: directory.Cluster()}
-	for _, call.addr = range append(slices.Clone(d.config.Seeds), directory.Owners()...) {
+	call := adminCall{pool: p}
+	for _, call.addr = range p.Nodes() {
 		if err = call.checkReady(ctx); err == nil {
 			return call.do(ctx, "POST", path, body, response)
 		} else if ctx.Err() != nil {
@@ -54,8 +46,8 @@ func (p *Pool) Admin(ctx context.Context, path string, request, response any) er
 
 // An adminCall speaks HTTP/1.0, in which an answer ends with its connection. Package net/http would add megabytes to every client.
 type adminCall struct {
-	driver        *Driver
-	cluster, addr string
+	pool *Pool
+	addr string
 }
 
 func (c adminCall) checkReady(ctx context.Context) error {
@@ -86,24 +78,17 @@ func (c adminCall) do(ctx context.Context, method, path string, body []byte, res
 }
 
 func (c adminCall) exchange(ctx context.Context, method, path string, body []byte) (status int, answer []byte, _ error) {
-	raw, config, err := c.driver.dial(ctx, c.addr)
+	conn, headers, err := c.pool.DialWeb(ctx, c.addr, "http/1.1")
 	if err != nil {
 		return 0, nil, err
 	}
-	defer raw.Close()
-	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	conn := raw
-	if config != nil {
-		config = config.Clone()
-		config.NextProtos = []string{"http/1.1"}
-		conn = tls.Client(raw, config)
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	request := fmt.Appendf(nil, "%s %s HTTP/1.0\r\n", method, path)
+	for name, value := range headers {
+		request = fmt.Appendf(request, "%s: %s\r\n", name, value)
 	}
-	clusterHeader := "Rowlock-Follows"
-	if isPinned := strings.Contains(c.driver.config.Cluster, "/"); isPinned {
-		clusterHeader = "Rowlock-Cluster"
-	}
-	_, err = fmt.Fprintf(conn, "%s %s HTTP/1.0\r\nRowlock-Version: %v\r\n%s: %s\r\nContent-Length: %d\r\n\r\n%s",
-		method, path, wire.Spoken, clusterHeader, c.cluster, len(body), body)
+	_, err = fmt.Fprintf(conn, "%sContent-Length: %d\r\n\r\n%s", request, len(body), body)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -21,3 +21,22 @@ func TestATrustThatAGrantHasOvertakenPromisesNoMoreThanThatGrants(t *testing.T) 
 		}
 	}
 }
+
+// One worker trusts the transaction, and another is granted a lock at an owner with less of its lease left.
+func TestAWorkersGrantWaitsForWhatTheOthersWerePromised(t *testing.T) {
+	now, team := clock.Now(), new(team)
+	member := func(lease time.Duration) *session {
+		return &session{gateway: new(Gateway), team: team, expires: now.Add(lease)}
+	}
+	team.creator = member(200 * time.Millisecond)
+	team.creator.holds.Store(true)
+	first, second := member(time.Minute), member(time.Minute)
+	if _, _, err := first.promiseOn(trust{at: now, until: now.Add(time.Second)}, now, time.Minute); err != nil || first.promised != team.creator.expires {
+		t.Fatalf("a worker is promised %v under its creator's lease of 200 ms: %v", first.promised.Sub(now), err)
+	}
+	for i, until := range []clock.Time{first.promised - 1, first.promised} {
+		if _, covered, _ := second.promiseOn(trust{at: now + 1 + clock.Time(i), until: until}, now, time.Minute); covered != (i == 1) {
+			t.Errorf("a grant that is safe for %v more than the other's trust may be told: %v", until.Sub(first.promised), covered)
+		}
+	}
+}

@@ -45,6 +45,9 @@ var (
 	_ func(*r.Client, ctx, func(ctx) error) error = (*r.Client).Recover
 	_ func() r.TxnOption                          = r.WithRecovery
 
+	_ func(*r.Client, ctx, ...r.TxnOption) (*r.Txn, string, error) = (*r.Client).BeginShared
+	_ func(*r.Client, ctx, string) (*r.Txn, error)                 = (*r.Client).Join
+
 	_ func(bool) r.TxnOption   = r.WithYield
 	_ func(*r.Txn) r.TxnOption = r.WithRetryOf
 
