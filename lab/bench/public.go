@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"rowlock"
 	"rowlock/internal/core/keyspace"
@@ -30,24 +32,26 @@ type publicWay interface {
 	call(context.Context, *publicTxn, *pb.Command) (*pb.Answer, error)
 }
 
-// dialPublic returns System.Connect for callers that take the nodes in turn.
-func dialPublic(addrs []string, certsDir string, open func(context.Context, pb.LocksClient) (publicWay, error)) func(context.Context) (Conn, error) {
+// dialPublic returns System.Connect for callers that take the nodes in turn. They use gRPC's own library for Go, at its defaults.
+func dialPublic(addrs []string, certsDir string, open func(context.Context, *grpc.ClientConn) (publicWay, error)) func(context.Context) (Conn, error) {
 	var dialled atomic.Int64
 	return func(context.Context) (Conn, error) {
-		transport, scheme := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}, "http://"
-		transport.Protocols.SetHTTP2(true)
-		transport.Protocols.SetUnencryptedHTTP2(true)
+		security := insecure.NewCredentials()
 		if certsDir != "" {
 			folder, err := certs.Load(certsDir, nil)
 			if err != nil {
 				return nil, err
 			}
-			transport.TLSClientConfig, scheme = folder.Dialling(), "https://"
+			security = credentials.NewTLS(folder.Dialling())
 		}
 		addr := addrs[int(dialled.Add(1))%len(addrs)]
+		conn, err := grpc.NewClient("passthrough:///"+addr, grpc.WithNoProxy(), grpc.WithTransportCredentials(security))
+		if err != nil {
+			return nil, err
+		}
 		ctx, stop := context.WithCancel(context.Background())
-		context.AfterFunc(ctx, transport.CloseIdleConnections)
-		way, err := open(ctx, pb.NewLocksClient(&http.Client{Transport: transport}, scheme+addr, connect.WithGRPC()))
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		way, err := open(ctx, conn)
 		if err != nil {
 			stop()
 			return nil, err
@@ -159,17 +163,17 @@ func (t *publicTxn) Release(ctx context.Context) error {
 	return err
 }
 
-var publicErrors = map[connect.Code]error{
-	connect.CodeAborted: rowlock.ErrAborted, connect.CodeUnavailable: rowlock.ErrUnavailable,
-	connect.CodeResourceExhausted: rowlock.ErrLimit, connect.CodeDeadlineExceeded: rowlock.ErrTimeout,
-	connect.CodeFailedPrecondition: rowlock.ErrYield, // no workload asks not to wait
+var publicErrors = map[codes.Code]error{
+	codes.Aborted: rowlock.ErrAborted, codes.Unavailable: rowlock.ErrUnavailable,
+	codes.ResourceExhausted: rowlock.ErrLimit, codes.DeadlineExceeded: rowlock.ErrTimeout,
+	codes.FailedPrecondition: rowlock.ErrYield, // no workload asks not to wait
 }
 
 // publicError gives a failure the error that a Go client would have got.
 func publicError(failure *pb.Failure) error {
 	if failure == nil {
 		return nil
-	} else if kind := publicErrors[connect.Code(failure.Code)]; kind != nil {
+	} else if kind := publicErrors[codes.Code(failure.Code)]; kind != nil {
 		return fmt.Errorf("%w: %s", kind, failure.Message)
 	}
 	return errors.New(failure.Message)

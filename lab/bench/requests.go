@@ -8,7 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"rowlock/internal/clock"
 	pb "rowlock/internal/node/gateway/rowlockv1"
@@ -16,14 +17,14 @@ import (
 
 // singleRequests is a publicWay with a request for each call, on one connection. Like most programs of that kind, it bounds nothing.
 type singleRequests struct {
-	locks pb.LocksClient
+	conn *grpc.ClientConn
 
 	mu   sync.Mutex
 	open map[string]struct{}
 }
 
-func sendSingleRequests(ctx context.Context, locks pb.LocksClient) (publicWay, error) {
-	s := &singleRequests{locks: locks, open: map[string]struct{}{}}
+func sendSingleRequests(ctx context.Context, conn *grpc.ClientConn) (publicWay, error) {
+	s := &singleRequests{conn: conn, open: map[string]struct{}{}}
 	go s.keepAlive(ctx)
 	return s, nil
 }
@@ -34,7 +35,7 @@ func (s *singleRequests) keepAlive(ctx context.Context) {
 		open := slices.Collect(maps.Keys(s.open))
 		s.mu.Unlock()
 		for txns := range slices.Chunk(open, 10_000) {
-			go s.locks.KeepAlive(ctx, &pb.KeepAliveRequest{Txns: txns}) // a transaction that has ended learns so from its next call
+			go s.conn.Invoke(ctx, pb.LocksKeepAliveProcedure, &pb.KeepAliveRequest{Txns: txns}, new(pb.KeepAliveResponse)) // a transaction that has ended learns so from its next call
 		}
 	}
 }
@@ -42,7 +43,7 @@ func (s *singleRequests) keepAlive(ctx context.Context) {
 func (s *singleRequests) call(ctx context.Context, t *publicTxn, command *pb.Command) (*pb.Answer, error) {
 	answer, err := s.ask(ctx, t, command)
 	if err != nil {
-		return nil, cmp.Or(ctx.Err(), publicError(&pb.Failure{Code: uint32(connect.CodeOf(err)), Message: err.Error()}))
+		return nil, cmp.Or(ctx.Err(), publicError(&pb.Failure{Code: uint32(status.Code(err)), Message: err.Error()}))
 	}
 	return answer, nil
 }
@@ -59,16 +60,18 @@ func (s *singleRequests) ask(ctx context.Context, t *publicTxn, command *pb.Comm
 		for i := range command.Ints {
 			r.Lock.Keys = append(r.Lock.Keys, &pb.Key{Int: &command.Ints[i]})
 		}
-		reply, err := s.locks.Lock(ctx, r.Lock)
+		var reply pb.LockResponse
+		err := s.conn.Invoke(ctx, pb.LocksLockProcedure, r.Lock, &reply)
 		return &pb.Answer{Grants: []*pb.Grant{reply.GetGrant()}}, err
 	case *pb.Command_LockAvailable:
 		r.LockAvailable.Txn = t.handle
-		reply, err := s.locks.LockAvailable(ctx, r.LockAvailable)
+		var reply pb.LockAvailableResponse
+		err := s.conn.Invoke(ctx, pb.LocksLockAvailableProcedure, r.LockAvailable, &reply)
 		return &pb.Answer{Keys: reply.GetKeys()}, err
 	case *pb.Command_Validate:
-		_, err = s.locks.Validate(ctx, &pb.ValidateRequest{Txn: t.handle})
+		err = s.conn.Invoke(ctx, pb.LocksValidateProcedure, &pb.ValidateRequest{Txn: t.handle}, new(pb.ValidateResponse))
 	case *pb.Command_Release:
-		_, err = s.locks.Release(ctx, &pb.ReleaseRequest{Txn: t.handle})
+		err = s.conn.Invoke(ctx, pb.LocksReleaseProcedure, &pb.ReleaseRequest{Txn: t.handle}, new(pb.ReleaseResponse))
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.open, t.handle)
@@ -79,8 +82,8 @@ func (s *singleRequests) ask(ctx context.Context, t *publicTxn, command *pb.Comm
 func (s *singleRequests) begin(ctx context.Context, t *publicTxn) error {
 	request := t.beginning()
 	request.RetryOf = t.retryOf.handle
-	begun, err := s.locks.Begin(ctx, request)
-	if err != nil {
+	var begun pb.BeginResponse
+	if err := s.conn.Invoke(ctx, pb.LocksBeginProcedure, request, &begun); err != nil {
 		return err
 	}
 	s.mu.Lock()

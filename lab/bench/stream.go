@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"rowlock"
@@ -20,7 +20,7 @@ import (
 
 // A publicStream is a publicWay that is not resumed if it breaks.
 type publicStream struct {
-	rpc  *connect.BidiStreamForClientSimple[pb.Commands, pb.Answers]
+	rpc  grpc.ClientStream
 	ctx  context.Context
 	stop context.CancelCauseFunc
 	due  notify.Signal
@@ -41,13 +41,13 @@ const (
 	mostBeginning = 128 // as docs/api.md advises
 )
 
-func openStream(ctx context.Context, locks pb.LocksClient) (_ publicWay, err error) {
+func openStream(ctx context.Context, conn *grpc.ClientConn) (_ publicWay, err error) {
 	c := &publicStream{
 		due: notify.New(), admission: admission.New(1, admission.DefaultMaxOpen, admission.DefaultBurst), window: make(chan struct{}, mostBeginning),
 		marks: map[uint64]int{}, out: map[uint64]chan *pb.Answer{},
 	}
 	c.ctx, c.stop = context.WithCancelCause(ctx)
-	if c.rpc, err = locks.Stream(c.ctx); err != nil {
+	if c.rpc, err = conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, pb.LocksStreamProcedure); err != nil {
 		return nil, err
 	}
 	go func() { c.stop(c.read()) }()
@@ -118,7 +118,6 @@ func (c *publicStream) queue(command *pb.Command) uint64 {
 }
 
 func (c *publicStream) write() {
-	defer c.rpc.CloseRequest()
 	renew := time.NewTicker(100 * time.Millisecond)
 	defer renew.Stop()
 	for {
@@ -131,7 +130,7 @@ func (c *publicStream) write() {
 			runtime.Gosched() // the callers that were woken together are about to call again
 		}
 		for batch := c.nextBatch(); len(batch.Commands) > 0; batch = c.nextBatch() {
-			if c.rpc.Send(batch) != nil {
+			if c.rpc.SendMsg(batch) != nil {
 				return // read learns why
 			}
 		}
@@ -156,10 +155,9 @@ func (c *publicStream) nextBatch() *pb.Commands {
 }
 
 func (c *publicStream) read() error {
-	defer c.rpc.CloseResponse()
 	for {
-		batch, err := c.rpc.Receive()
-		if err != nil {
+		batch := new(pb.Answers)
+		if err := c.rpc.RecvMsg(batch); err != nil {
 			return err
 		}
 		c.mu.Lock()
