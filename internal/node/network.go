@@ -54,7 +54,8 @@ func (n *node) acceptCallers(routes http.Handler) {
 	guard := access.Config{Secure: n.network.certs != nil, Named: n.goesBy, Log: n.log}
 	n.callers = callers.New(callers.Config{
 		LockMemory: n.cfg.LockMemory, Certs: n.network.certs, Log: n.log,
-		Link: n.serveLink, Handler: onlyCallsRenew(gateway.RefuseUnknownMethods(access.Guard(guard, commonVersion(n.ownCluster(routes))))), Essential: essential, Ready: n.ready,
+		Link: n.serveLink, Handler: onlyCallsRenew(gateway.RefuseUnknownMethods(access.Guard(guard, commonVersion(n.ownCluster(routes))))),
+		Essential: essential, Bypassed: gateway.StreamPath, Ready: n.ready,
 	})
 	go n.callers.Serve(n.network.addr)
 	go n.callers.Serve(n.network.http)

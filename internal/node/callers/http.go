@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 	// requestCost is a goroutine and its stream, rounded up. Headers, bodies and answers are charged on top.
 	requestCost = 32 << 10
 	// http2Cost is what HTTP/2 adds to a connection: its tables, and headers that are never finished.
-	http2Cost = maxHeaderBytes
+	http2Cost = maxHeaderBytes + detourCost
 )
 
 // A webServer is an http.Server, and the listener from which that takes the connections that have been admitted.
@@ -31,6 +32,7 @@ type webServer struct {
 	server    http.Server
 	handler   http.Handler
 	essential func(*http.Request) bool
+	bypassed  string
 	conns     chan net.Conn
 	closed    chan struct{}
 	closing   sync.Once
@@ -46,7 +48,7 @@ type (
 func ChargeOf(ctx context.Context) *Charge { return ctx.Value(chargeKey{}).(*Charge) }
 
 func newWebServer(config Config, mostIgnored int64) *webServer {
-	w := &webServer{handler: config.Handler, essential: config.Essential, conns: make(chan net.Conn), closed: make(chan struct{}),
+	w := &webServer{handler: config.Handler, essential: config.Essential, bypassed: config.Bypassed, conns: make(chan net.Conn), closed: make(chan struct{}),
 		ignored: make(chan struct{}, mostIgnored)}
 	w.server = http.Server{
 		Handler: w, DisableGeneralOptionsHandler: true, Protocols: new(http.Protocols),
@@ -54,7 +56,7 @@ func newWebServer(config Config, mostIgnored int64) *webServer {
 		ReadHeaderTimeout: strangerTime, ReadTimeout: 30 * time.Second, // to send a request, and not to wait for its answer
 		// With a limit on streams, a connection's waiting calls would hold up its KeepAlives. Their charges bound them.
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: 1 << 20, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: receiveWindow, MaxReceiveBufferPerConnection: sharedWindow,
+			MaxConcurrentStreams: 1 << 20, MaxReadFrameSize: longestFrame, MaxReceiveBufferPerStream: receiveWindow, MaxReceiveBufferPerConnection: sharedWindow,
 		},
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ErrorLog:    slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
@@ -67,7 +69,7 @@ func newWebServer(config Config, mostIgnored int64) *webServer {
 }
 
 func (w *webServer) serve(p *pool, name string, stream net.Conn, beneath *stranger, state *tls.ConnectionState) {
-	c := newWebConn(stream, beneath.Conn, state, w.ignored)
+	c := newWebConn(stream, beneath.Conn, state, w.ignored, w.bypassed)
 	c.account = p.open(name, beneath.RemoteAddr(), c.footprint, c.hangUp)
 	c.spool.account, beneath.spool = c.account, &c.spool
 	c.account.attach(c)
@@ -115,6 +117,9 @@ func (w *webServer) ServeHTTP(to http.ResponseWriter, r *http.Request) {
 	defer charge.Free()
 	r = r.WithContext(context.WithValue(r.Context(), chargeKey{}, charge))
 	r.TLS = c.tls
+	if charge.bypass = c.detour.claim(to, r); charge.bypass != nil {
+		to, r.Body = charge.bypass, charge.bypass
+	}
 	essential := w.essential(r)
 	if c.isHTTP2() || essential {
 		r.Body = countedBody{r.Body, c, charge}
@@ -183,7 +188,16 @@ func (w *answerWriter) Write(b []byte) (int, error) {
 	if w.written > smallWrite/2 { // less goes into the server's buffer
 		defer w.watch().Stop()
 	}
-	return w.ResponseWriter.Write(b)
+	if !w.conn.isHTTP2() || len(b) <= longestFrame {
+		return w.ResponseWriter.Write(b)
+	}
+	// A frame may have to wait for its whole length of window: see detour. A peer leaves at least 32 KiB before it stops giving more.
+	for part := range slices.Chunk(b, longestFrame) {
+		if _, err := w.ResponseWriter.Write(part); err != nil {
+			return 0, err
+		}
+	}
+	return len(b), nil
 }
 
 func (w *answerWriter) Flush() {

@@ -68,6 +68,7 @@ type writtenFrames struct {
 	headLen int                // how much of it has been written, if not all
 	left    int                // of its payload
 	any     bool
+	began   func(head []byte) // is told of each, unless it is nil
 
 	increment uint32       // what has been written of the payload, if it is an update of the connection's window
 	granted   atomic.Int64 // the sum of those that are complete
@@ -82,6 +83,9 @@ func (w *writtenFrames) follow(b []byte) {
 			n = copy(w.head[w.headLen:], b)
 			if w.headLen += n; w.headLen == frameHeadLen {
 				w.headLen, w.left, w.any = 0, frameLen(w.head[:]), true
+				if w.began != nil {
+					w.began(w.head[:])
+				}
 			}
 		}
 		b = b[n:]

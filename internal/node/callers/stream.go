@@ -36,6 +36,12 @@ func (c *Charge) Progressed(others ...*Charge) {
 // Calls returns an empty reservation for calls that outlive their connection. It must be freed, before c, which is the result of Transaction.
 func (c *Charge) Calls() *Charge { return &Charge{account: c.account, kind: calls} }
 
+// ForCaller returns a charge that only takes turns, for work that several of the caller's connections share. It counts as one more of those.
+func (c *Charge) ForCaller() *Charge {
+	a := c.account
+	return &Charge{account: &account{pool: a.pool, caller: a.caller, from: a.from}, kind: calls}
+}
+
 // GrowForNew is Grow for a further transaction or call, which may not go as far as what has begun.
 func (c *Charge) GrowForNew(bytes int64) error { return c.grow(bytes, newLeaves) }
 
