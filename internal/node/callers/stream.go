@@ -16,11 +16,11 @@ func (c *Charge) Another(bytes int64) (*Charge, error) {
 	return nil, net.ErrClosed
 }
 
-// Progressed notes that a whole message of a stream has come. That counts as a request that was seen through, and so neither
+// Progressed notes that so many whole messages of a stream have come. Each counts as a request that was seen through, and so neither
 // the connection nor the given charges of the stream have kept the node waiting until now.
-func (c *Charge) Progressed(others ...*Charge) {
+func (c *Charge) Progressed(messages int, others ...*Charge) {
 	a, now := c.account, clock.Now()
-	a.renewals.Add(1)
+	a.renewals.Add(int64(messages))
 	a.pool.mu.Lock()
 	defer a.pool.mu.Unlock()
 	c.since, a.own.since = now, now
@@ -28,8 +28,8 @@ func (c *Charge) Progressed(others ...*Charge) {
 		other.since = now
 	}
 	if a.conn != nil {
-		a.conn.proven.Add(1)
-		a.conn.messages.Add(1)
+		a.conn.proven.Add(int64(messages))
+		a.conn.messages.Add(int64(messages))
 	}
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -16,16 +17,43 @@ type batch struct {
 	fields   []byte
 	received uint64
 	commands int
+	messages int // only at a desk
 }
 
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
 func (b *batch) recycle() {
 	if cap(b.fields) <= 2*mergeBytes {
-		poison.Bytes(b.fields)
-		*b = batch{fields: b.fields[:0]}
+		b.reset()
 		spareBatches.Put(b)
 	}
+}
+
+func (b *batch) reset() {
+	poison.Bytes(b.fields)
+	*b = batch{fields: b.fields[:0]}
+}
+
+// In gRPC, gRPC-Web and Connect alike, each message follows a byte of flags and its length.
+const envelopeLen = 5
+
+// shortMessages is the most that a desk takes from a stream at once: some thirty short calls.
+const shortMessages = 4 << 10
+
+// addShort adds the whole messages at the start of a body, and returns their length. It fails unless all are short and plain.
+func (b *batch) addShort(body []byte) (whole int, ok bool) {
+	for rest := body; len(rest) >= envelopeLen; rest = body[whole:] {
+		end := envelopeLen + int64(binary.BigEndian.Uint32(rest[1:]))
+		if rest[0] != 0 || max(len(body), whole+int(min(end, shortMessages+1))) > shortMessages {
+			return 0, false
+		} else if end > int64(len(rest)) {
+			break
+		} else if b.add(rest[envelopeLen:end]) != nil {
+			return 0, false
+		}
+		whole, b.messages = whole+int(end), b.messages+1
+	}
+	return whole, true
 }
 
 // The numbers of the fields of pb.Commands.

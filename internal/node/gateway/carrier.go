@@ -43,6 +43,7 @@ const (
 type carrier struct {
 	rpc     *connect.BidiStream[batch, encoded]
 	body    io.ReadCloser
+	bypass  *callers.Bypass // beneath that and the answers; nil if they go through net/http
 	in      *bufio.Reader   // of that
 	request *callers.Charge // the writer's
 	reader  *callers.Charge // takes the turns, and pays for the message that is being read
@@ -51,7 +52,10 @@ type carrier struct {
 	message int             // how many bytes of its latest message have been read
 	stop    context.CancelCauseFunc
 
-	stream   *stream // nil if it is passed on to another node
+	stream   *stream    // nil if it is passed on to another node
+	announce func()     // hands it to the desk; nil until it carries its stream
+	sending  sync.Mutex // the writer has it from the start until it has greeted, and for good once it has ended
+	leftOver []byte     // the message that flush could not write; guarded by sending
 	due      notify.Signal
 	prodded  atomic.Bool // by showLife
 	unsigned int         // bytes that have been read since a sign of life was last due
@@ -77,7 +81,7 @@ func carried(next http.Handler) http.Handler {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // both versions of HTTP support it
 		ctx, stop := context.WithCancelCause(r.Context())
 		defer stop(nil)
-		c := &carrier{body: r.Body, in: bufio.NewReaderSize(r.Body, mergeBytes), request: request, reader: reader, keeper: keeper, stop: stop, due: notify.New()}
+		c := &carrier{body: r.Body, bypass: request.Bypass(), in: bufio.NewReaderSize(r.Body, mergeBytes), request: request, reader: reader, keeper: keeper, stop: stop, due: notify.New()}
 		r = r.WithContext(context.WithValue(arrive(ctx, certs.Peer(r.TLS), request, nil), carrierKey{}, c))
 		r.Body = c
 		next.ServeHTTP(w, r)
@@ -129,6 +133,7 @@ func (c *carrier) Close() error { return c.body.Close() }
 func (g *Gateway) carry(ctx context.Context, rpc *connect.BidiStream[batch, encoded]) (err error) {
 	c, name := ctx.Value(carrierKey{}).(*carrier), rpc.RequestHeader().Get(streamHeader)
 	c.rpc = rpc
+	c.sending.Lock()
 	defer context.AfterFunc(ctx, func() { _ = c.Close() })() // which ends a read
 	caller, relayed := callerOf(ctx, rpc.RequestHeader())
 	switch node, _, _ := strings.Cut(name, "/"); {
@@ -187,6 +192,10 @@ func (c *carrier) read(handle func(*batch) error) error {
 // receive merges the messages that have come together. A batch costs several system calls, however few commands its caller has put in it.
 func (c *carrier) receive(merged *batch) error {
 	if c.in.Buffered() == 0 {
+		if c.announce != nil {
+			c.reader.EndTurn()
+			c.bypass.Lend(c.announce)
+		}
 		// This waits for bytes and leaves them, so those that come during the wait for a turn are merged too. Receive meets any error again.
 		if _, err := c.body.Read(nil); err == nil {
 			c.awaitTurn()
@@ -198,7 +207,7 @@ func (c *carrier) receive(merged *batch) error {
 		if err := c.rpc.Conn().Receive(merged); err != nil {
 			return err
 		}
-		c.request.Progressed(c.reader, c.keeper)
+		c.request.Progressed(1, c.reader, c.keeper)
 	}
 	return nil
 }
@@ -214,9 +223,8 @@ func (c *carrier) awaitTurn() {
 }
 
 func (c *carrier) hasMessage() bool {
-	const headLen = 5 // a flag and a length
 	come, _ := c.in.Peek(c.in.Buffered())
-	return len(come) >= headLen && uint32(len(come)-headLen) >= binary.BigEndian.Uint32(come[1:])
+	return len(come) >= envelopeLen && uint32(len(come)-envelopeLen) >= binary.BigEndian.Uint32(come[1:])
 }
 
 func (c *carrier) handle(b *batch, takesOver bool) error {
@@ -230,8 +238,24 @@ func (c *carrier) handle(b *batch, takesOver bool) error {
 	if b.commands == 0 {
 		c.showLife()
 	}
-	st.intake.take(b.fields, c.reader)
+	if st.intake.take(b.fields, c.reader); c.announce == nil && c.bypass != nil {
+		c.announce = func() {
+			st.handling.Add(1)
+			st.desk.arrivals.add(c)
+		}
+	}
 	return nil
+}
+
+// handleAtDesk reports whether nothing is left to do for the batch.
+func (c *carrier) handleAtDesk(b *batch, d *desk) bool {
+	if c.acknowledge(b.received, false) != nil || !c.stream.intake.takeAtDesk(b.fields, d) {
+		return false
+	}
+	if c.request.Progressed(b.messages, c.reader, c.keeper); b.commands == 0 {
+		c.showLife()
+	}
+	return true
 }
 
 // acknowledge drops the answers that the caller has. If c takes the stream over, it sends all the others.
@@ -264,19 +288,53 @@ func (c *carrier) leave() {
 	}
 }
 
-func (c *carrier) write(ctx context.Context) error {
-	defer context.AfterFunc(ctx, c.due.Send)()
-	err := c.send(nil, c.stream.name)
-	for err == nil {
-		if answers := c.unsent(); c.prodded.Swap(false) || len(answers) > 0 {
-			err = c.send(answers, "")
-			continue
+// flush has the new answers written. It does that itself, unless it would have to wait.
+func (c *carrier) flush() {
+	if c.bypass == nil || !c.sending.TryLock() {
+		c.due.Send()
+		return
+	}
+	defer c.sending.Unlock()
+	for c.leftOver == nil {
+		answers := c.unsent()
+		if len(answers) == 0 {
+			return
 		}
-		if <-c.due; ctx.Err() != nil {
-			return nil
+		message, envelope := c.compose(answers, ""), [envelopeLen]byte{}
+		if binary.BigEndian.PutUint32(envelope[1:], uint32(len(message))); !c.bypass.TryWrite(envelope[:], message) {
+			c.leftOver = message
 		}
 	}
-	return err
+	c.due.Send()
+}
+
+// write sends the greeting, the signs of life, and what flush leaves.
+func (c *carrier) write(ctx context.Context) error {
+	defer context.AfterFunc(ctx, c.due.Send)()
+	for message := c.compose(nil, c.stream.name); ; {
+		if err := c.rpc.Send(new(encoded(message))); err != nil {
+			return err
+		}
+		var found bool
+		for message, found = c.nextMessage(); !found; message, found = c.nextMessage() {
+			c.sending.Unlock()
+			<-c.due
+			if c.sending.Lock(); ctx.Err() != nil {
+				return nil
+			}
+		}
+	}
+}
+
+func (c *carrier) nextMessage() (message []byte, found bool) {
+	if message, c.leftOver = c.leftOver, nil; message != nil {
+		return message, true
+	}
+	answers := c.unsent()
+	if prodded := c.prodded.Swap(false); !prodded && len(answers) == 0 {
+		return nil, false
+	}
+	return c.compose(answers, ""), true
 }
 
 func (c *carrier) unsent() []byte {
@@ -289,9 +347,10 @@ func (c *carrier) unsent() []byte {
 	return st.answers.next()
 }
 
-func (c *carrier) send(answers []byte, greeting string) error {
+// compose returns a pb.Answers.
+func (c *carrier) compose(answers []byte, greeting string) []byte {
 	if cutOff := c.stream.gateway.cutOff(); cutOff || greeting != "" {
 		answers, _ = proto.MarshalOptions{}.MarshalAppend(answers, &pb.Answers{Stream: greeting, CutOff: cutOff}) // a name is ASCII
 	}
-	return c.rpc.Send(new(encoded(answers)))
+	return answers
 }

@@ -21,11 +21,14 @@ import (
 type intake struct {
 	stream *stream
 
-	mu              sync.Mutex // a carrier that has been replaced may still be at work
+	mu              sync.Mutex      // a carrier that has been replaced may still be at work
+	arrival         arrival         // of the batch in hand
+	ctx             context.Context // has that
 	lastID, lastTxn uint64
 	decoder         decoder    // nothing may keep its command beyond takeOne
 	ready           []*command // for their launch, which is put off so that they share the driver's turn and its writes
 	flights         []*driver.Flight
+	boarded         driver.Departures
 	started         <-chan struct{} // nil unless a call has gone to a lobby since the last mark: see Flight.Started
 }
 
@@ -48,7 +51,7 @@ type command struct {
 
 var spareCommands = sync.Pool{New: func() any {
 	c := new(command)
-	c.Landed = func() { c.session.stream.land(c) }
+	c.Landed = func() { c.session.stream.desk.landings.add(c) }
 	return c
 }}
 
@@ -72,30 +75,52 @@ var (
 )
 
 func (in *intake) take(commands []byte, turn *callers.Charge) {
-	st := in.stream
-	ctx := arrive(context.Background(), st.who, st.payer, turn)
+	at := clock.Now()
 	turn.EndTurn()
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	in.arrival.at, in.arrival.turn = at, turn
 	for more := true; more; more = len(commands) > 0 {
 		turn.TakeTurn()
-		for began := clock.Now(); len(commands) > 0 && clock.Now().Sub(began) < longestTurn; {
-			commands = in.takeFew(ctx, commands, turn)
-		}
+		commands = in.takeUntil(clock.Now().Add(longestTurn), commands)
 		in.launch()
-		st.deliver()
 		turn.EndTurn()
+		in.stream.deliver()
 	}
 }
 
+// shareOfRound is how long a desk spends on one stream. It is several times what the longest batch of short calls takes.
+const shareOfRound = longestTurn / 4
+
+// takeAtDesk reports whether it has started all the commands. The desk has a turn, and will launch them.
+func (in *intake) takeAtDesk(commands []byte, d *desk) bool {
+	if !in.mu.TryLock() {
+		return false
+	}
+	defer in.mu.Unlock()
+	in.arrival.at, in.arrival.turn = clock.Now(), d.turn
+	commands = in.takeUntil(in.arrival.at.Add(shareOfRound), commands)
+	in.board(&d.boarded)
+	in.stream.deliver()
+	return len(commands) == 0
+}
+
+// takeUntil returns the rest.
+func (in *intake) takeUntil(end clock.Time, commands []byte) []byte {
+	for more := len(commands) > 0; more; more = len(commands) > 0 && clock.Now() < end {
+		commands = in.takeFew(commands)
+	}
+	return commands
+}
+
 // takeFew returns the rest. To read the clock after each command would add a tenth to its cost.
-func (in *intake) takeFew(ctx context.Context, commands []byte, turn *callers.Charge) []byte {
+func (in *intake) takeFew(commands []byte) []byte {
 	const few = 8
 	for i, end := 0, max(0, len(commands)-shortBody); i < few && len(commands) > end; i++ {
 		var next []byte
 		next, commands = cutCommand(commands)
-		in.takeOne(ctx, next)
-		turn.TakeTurn() // in case the command has had to wait
+		in.takeOne(in.ctx, next)
+		in.arrival.turn.TakeTurn() // in case the command has had to wait
 	}
 	return commands
 }
@@ -385,13 +410,18 @@ func (in *intake) queue(c *command) {
 
 // launch comes before anything that must find the earlier commands started.
 func (in *intake) launch() {
+	in.board(&in.boarded)
+	in.boarded.Launch()
+}
+
+func (in *intake) board(departures *driver.Departures) {
 	st := in.stream
 	st.mu.Lock()
 	for _, c := range in.ready {
 		st.out[c.id] = c
 	}
 	st.mu.Unlock()
-	driver.Launch(in.flights...)
+	departures.Board(in.flights...)
 	clear(in.ready)
 	clear(in.flights)
 	in.ready, in.flights = in.ready[:0], in.flights[:0]

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -11,56 +11,35 @@ import (
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
 
-// land is called by the driver, and so leaves the work to finish.
-func (st *stream) land(commands ...*command) {
-	st.mu.Lock()
-	st.landed = append(st.landed, commands...)
-	st.mu.Unlock()
-	st.landings.Send()
-}
-
-// finish answers the commands that have landed, for as long as the stream lasts.
-func (st *stream) finish() {
-	var tidy atomic.Bool
-	look := time.AfterFunc(lingerFor, func() { // a select on timers would cost more than the rest of a small round
-		tidy.Store(true)
-		st.landings.Send()
-	})
-	defer look.Stop()
-	for l := (&landing{stream: st}); !st.isOver(); st.deliver() {
-		if <-st.landings; tidy.CompareAndSwap(true, false) {
-			*l = landing{stream: st}
-			st.compact()
-			look.Reset(lingerFor)
-		}
-		l.conclude()
-	}
-	st.gateway.sessions.removeStream(st)
-	st.calls.Free()
-	st.payer.Free()
-}
-
-// A landing is what finish keeps from one round to the next.
+// A landing answers the commands of a desk that the driver has finished. It is what those rounds keep from one to the next.
 type landing struct {
-	stream   *stream
+	desk     *desk
 	heldBack []*command // see session.holdsBack
 
 	// Only their memory is kept.
-	landed, successes []*command
-	sessions          []*session
-	grant             pb.Grant
-	grants            [1]*pb.Grant
+	successes []*command
+	sessions  []*session
+	streams   []*stream // that have answers
+	grant     pb.Grant
+	grants    [1]*pb.Grant
 }
 
-func (l *landing) conclude() {
-	st := l.stream
-	st.mu.Lock()
-	l.landed, st.landed = st.landed, l.landed[:0]
-	st.mu.Unlock()
-	for i, c := range l.landed {
-		if i+2 < len(l.landed) {
-			l.landed[i+1].prefetch()
-			prefetch.All(l.landed[i+2])
+// conclude goes through a burst in parts, so that the first answers do not wait for the last.
+func (l *landing) conclude(landed []*command) {
+	for part := range slices.Chunk(landed, keptRound) {
+		l.concludePart(part)
+	}
+}
+
+func (l *landing) concludePart(landed []*command) {
+	for i, c := range landed {
+		if i+2 < len(landed) {
+			landed[i+1].prefetch()
+			prefetch.All(landed[i+2])
+		}
+		st := c.session.stream
+		if !st.inRound {
+			st.inRound, l.streams = true, append(l.streams, st)
 		}
 		if c.heldBack != nil || c.mostTrust > 0 && c.Call.Err == nil {
 			l.successes = append(l.successes, c)
@@ -74,12 +53,16 @@ func (l *landing) conclude() {
 	withTrust(l.sessions, func(i int, t trust) { l.tell(l.successes[i], t) })
 	if held := l.heldBack; len(held) > 0 {
 		l.heldBack = nil
-		time.AfterFunc(holdBackFor, func() { st.land(held...) })
+		time.AfterFunc(holdBackFor, func() { l.desk.landings.add(held...) })
 	}
-	clear(l.landed)
+	for _, st := range l.streams {
+		st.inRound = false
+		st.deliver()
+	}
+	clear(l.streams)
 	clear(l.successes)
 	clear(l.sessions)
-	l.successes, l.sessions = l.successes[:0], l.sessions[:0]
+	l.successes, l.sessions, l.streams = l.successes[:0], l.sessions[:0], l.streams[:0]
 }
 
 func (c *command) prefetch() {
@@ -127,7 +110,7 @@ func (l *landing) tell(c *command, t trust) {
 	}
 	ms, covered, err := c.session.promiseOn(t, c.arrived, c.mostTrust)
 	if answer.TrustMs = ms; !c.session.holdsBack(covered, err) {
-		l.stream.reply(c, answer, err)
+		c.session.stream.reply(c, answer, err)
 		return
 	}
 	if c.heldBack == nil {

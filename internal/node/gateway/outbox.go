@@ -52,6 +52,8 @@ func (o *outbox) acknowledge(received uint64) error {
 	return nil
 }
 
+func (o *outbox) hasUnsent() bool { return o.sent < len(o.fields) }
+
 // next returns the fields for one message, which may be none.
 func (o *outbox) next() []byte {
 	from := o.sent

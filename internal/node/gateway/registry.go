@@ -30,6 +30,7 @@ var (
 type registry struct {
 	mu               sync.Mutex
 	streams          map[string]*stream
+	desks            map[string]*desk    // by caller, for those that have streams
 	live             map[string]*session // but for those of streams
 	finished         map[string]*session // nil for one that was released in good order
 	attempts         map[string]*attempt // in place of finished sessions whose client has been closed
@@ -44,7 +45,7 @@ type attempt struct {
 }
 
 func newRegistry() *registry {
-	return &registry{streams: map[string]*stream{}, live: map[string]*session{}, finished: map[string]*session{}, attempts: map[string]*attempt{}}
+	return &registry{streams: map[string]*stream{}, desks: map[string]*desk{}, live: map[string]*session{}, finished: map[string]*session{}, attempts: map[string]*attempt{}}
 }
 
 func (r *registry) add(s *session) {
@@ -86,16 +87,24 @@ func (r *registry) open() ([]*session, []*stream) {
 	return slices.Collect(maps.Values(r.live)), slices.Collect(maps.Values(r.streams))
 }
 
+// addStream gives st its desk.
 func (r *registry) addStream(st *stream) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.streams[st.name] = st
+	caller := st.payer.Caller()
+	if r.desks[caller] == nil {
+		r.desks[caller] = newDesk(st.gateway, st.payer)
+	}
+	r.streams[st.name], st.desk = st, r.desks[caller]
+	st.desk.streams.Add(1)
 }
 
 func (r *registry) removeStream(st *stream) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	delete(r.streams, st.name)
+	if delete(r.streams, st.name); st.desk.streams.Add(-1) == 0 {
+		delete(r.desks, st.desk.caller)
+	}
 }
 
 func (r *registry) findStream(name, caller string) (*stream, error) {

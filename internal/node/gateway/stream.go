@@ -24,9 +24,9 @@ import (
 // A stream is all the transactions of one program, with its commands and their answers. It outlives the RPC that carries it, so a broken
 // connection loses nothing and repeats nothing: a command is skipped if its id has been seen, and an answer is kept until the caller has it.
 //
-//	carrier.read --> intake (commands.go) --> the driver --> stream.finish (landing.go) --> answers --> carrier.write
+//	a carrier --> the intake (commands.go) --> the driver --> a landing --> the outbox --> a carrier
 //
-// Those are three goroutines, however many calls are out.
+// No call has a goroutine. The caller's desk does nearly all of that.
 type stream struct {
 	gateway *Gateway
 	name    string // the node's, a slash and a secret
@@ -36,16 +36,17 @@ type stream struct {
 
 	heard    atomic.Int64 // the clock.Time of the latest sign of its caller
 	handling atomic.Int32 // messages that have been read, and keep their caller waiting
-	landings notify.Signal
+	ending   notify.Signal
 
-	intake intake
+	desk    *desk
+	inRound bool // belongs to the desk's landing
+	intake  intake
 
 	mu        sync.Mutex // a session's may be held when this is taken
 	sessions  map[uint64]*session
 	out       map[uint64]*command // those that have yet to be answered, by id
 	cancelled map[uint64]*command // those of them that a cancel has reached
-	landed    []*command
-	unwatched bool // some sessions have no reaper yet
+	unwatched bool                // some sessions have no reaper yet
 	routes    callers.Routes
 	carrier   *carrier // nil between two
 	ended     error
@@ -71,19 +72,38 @@ func (g *Gateway) openStream(ctx context.Context) (*stream, error) {
 	}
 	st := &stream{
 		gateway: g, name: url.QueryEscape(g.node) + "/" + rand.Text(), who: arrivalOf(ctx).who, payer: payer, calls: payer.Calls(), keeper: payer,
-		landings: notify.New(), sessions: map[uint64]*session{}, out: map[uint64]*command{}, cancelled: map[uint64]*command{},
+		ending: notify.New(), sessions: map[uint64]*session{}, out: map[uint64]*command{}, cancelled: map[uint64]*command{},
 	}
-	st.intake.stream = st
+	st.intake.stream, st.intake.arrival = st, arrival{who: st.who, payer: payer}
+	st.intake.ctx = context.WithValue(context.Background(), arrivalKey{}, &st.intake.arrival)
 	st.hear()
 	g.sessions.addStream(st)
-	go st.finish()
+	go st.keep()
 	return st, nil
+}
+
+// keep returns when nothing is left of the stream.
+func (st *stream) keep() {
+	for tidy := time.Tick(lingerFor); !st.isOver(); {
+		select {
+		case <-st.ending:
+		case <-tidy:
+			st.compact()
+		}
+	}
+	st.gateway.sessions.removeStream(st)
+	st.calls.Free()
+	st.payer.Free()
 }
 
 // handleOf is what the registry remembers a transaction by, if it has failed.
 func (st *stream) handleOf(txn uint64) string { return st.name + "/" + strconv.FormatUint(txn, 10) }
 
-func (st *stream) hear() { st.heard.Store(int64(clock.Now())) }
+func (st *stream) hear() (now clock.Time) {
+	now = clock.Now()
+	st.heard.Store(int64(now))
+	return now
+}
 
 // lastHeard is since when the node has listened for the caller in vain. The time that it takes over what it has been sent does not count.
 func (st *stream) lastHeard(now clock.Time) clock.Time {
@@ -165,9 +185,11 @@ func (st *stream) answer(a *pb.Answer, err error) {
 // deliver pays for the answers that are kept, and has the new ones written.
 func (st *stream) deliver() {
 	st.mu.Lock()
-	defer st.mu.Unlock()
-	if st.pay(); st.carrier != nil {
-		st.carrier.due.Send()
+	st.pay()
+	c, hasNews := st.carrier, st.answers.hasUnsent()
+	st.mu.Unlock()
+	if c != nil && hasNews {
+		c.flush()
 	}
 }
 
@@ -203,7 +225,7 @@ func (st *stream) end(why error) {
 	if st.ended == nil {
 		st.ended, st.answers = why, outbox{}
 		st.moveTo(nil, why)
-		st.landings.Send()
+		st.ending.Send()
 	}
 }
 
@@ -225,7 +247,7 @@ func (st *stream) compact() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.sessions, st.out = maps.Collect(maps.All(st.sessions)), maps.Collect(maps.All(st.out))
-	st.cancelled, st.landed = maps.Collect(maps.All(st.cancelled)), slices.Clone(st.landed)
+	st.cancelled = maps.Collect(maps.All(st.cancelled))
 }
 
 // isOver reports whether nothing is left of the stream, and if so sees to it that nothing more comes.
