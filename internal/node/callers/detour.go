@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2/hpack"
+
+	"rowlock/internal/clock"
 )
 
 // A detour takes the DATA frames of a connection's Bypasses out of what net/http reads, and keeps flow control right for both.
@@ -39,10 +41,11 @@ type detour struct {
 	initialWindow int64 // for each stream
 
 	// These are due to the peer.
-	unreturned int       // of its window for the connection
-	returning  []*Bypass // those that have enough unreturned for an update
-	pingAck    []byte
-	delaysAck  bool // of a ping, which will then be in pingAck
+	unreturned   int       // of its window for the connection
+	returning    []*Bypass // those that have enough unreturned for an update
+	ping         [pingLen]byte
+	pinged       clock.Time // when that came, or 0
+	acknowledger *time.Timer
 }
 
 const (
@@ -56,6 +59,8 @@ const (
 	initialWindowSetting = 4
 	firstWindow          = 1<<16 - 1
 	longestFrame         = 16 << 10 // that either side must take, and all that this one does
+
+	pingLen = 8
 
 	bypassHeader = "rowlock-bypass"
 	// longestField bounds the decoder's memory, far above any header that a library adds.
@@ -82,7 +87,7 @@ func (d *detour) start() {
 }
 
 // route follows the head of each frame. It leaves the frame to net/http, or reads it and puts what net/http is to get in d.ahead.
-// It changes no frame that is malformed, so that net/http answers it.
+// It is for net/http to answer what is malformed.
 func (d *detour) route() error {
 	c := d.conn
 	head, _ := c.in.Peek(frameHeadLen)
@@ -112,7 +117,7 @@ func (d *detour) route() error {
 		d.widen(stream, payload)
 	case kind == settingsFrame && flags&ackFlag == 0:
 		d.apply(payload)
-	case kind == pingFrame && flags&ackFlag == 0 && stream == 0 && length == 8:
+	case kind == pingFrame && flags&ackFlag == 0 && stream == 0 && length == pingLen:
 		d.answerPing(payload)
 	case kind == resetFrame:
 		d.mu.Lock()
@@ -173,14 +178,18 @@ func (d *detour) readHeaders(kind, flags byte, stream uint32, payload []byte) {
 		d.headers = nil
 		return
 	}
-	// A request that has no body, or whose headers take several frames, is no library's stream.
-	if !d.bypassed || !isLast || kind != headersFrame || flags&endStreamFlag != 0 || d.path == "" {
-		return
+	isWhole := kind == headersFrame && isLast && len(payload) <= longestField // as every library's stream has it
+	if d.bypassed && isWhole && flags&endStreamFlag == 0 && d.path != "" {
+		d.bypass(stream, payload)
 	}
-	var field bytes.Buffer
-	_ = hpack.NewEncoder(&field).WriteField(hpack.HeaderField{Name: bypassHeader, Value: strconv.Itoa(int(stream)), Sensitive: true}) // so it changes no table
-	d.ahead.Bytes()[4] &^= endHeadersFlag
-	d.ahead.Write(append(appendFrameHead(nil, field.Len(), continuationFrame, endHeadersFlag, stream), field.Bytes()...))
+}
+
+// bypass replaces the HEADERS frame that has the block.
+func (d *detour) bypass(stream uint32, block []byte) {
+	longer := bytes.NewBuffer(bytes.Clone(block))
+	_ = hpack.NewEncoder(longer).WriteField(hpack.HeaderField{Name: bypassHeader, Value: strconv.Itoa(int(stream)), Sensitive: true}) // so it changes no table
+	d.ahead.Reset()
+	d.ahead.Write(append(appendFrameHead(nil, longer.Len(), headersFrame, endHeadersFlag, stream), longer.Bytes()...))
 
 	b := &Bypass{conn: d.conn, stream: stream}
 	b.arrived.L = &d.mu
@@ -257,26 +266,24 @@ func (d *detour) apply(settings []byte) {
 	d.writable.Broadcast()
 }
 
-// gRPC's libraries measure the route with a ping whenever an answer comes and no ping is out. With prompt acknowledgements,
-// that doubles the packets of a stream. This delay is far below any library's patience, and only makes the windows that it derives larger.
-const pingAckDelay = 100 * time.Millisecond
+// gRPC's libraries measure the route with a ping whenever an answer comes and no ping is out. If those were acknowledged at once,
+// a stream would have twice the packets. So the acknowledgement goes with the first answer after half this time, or else alone.
+// That is far below any library's patience, and only makes the windows that it derives larger.
+const pingAckWithin = 250 * time.Millisecond
 
 // answerPing leaves the ping to net/http unless a stream is open, and no other ping is waiting.
 func (d *detour) answerPing(payload []byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.open) == 0 || len(d.pingAck) > 0 || d.delaysAck {
+	if len(d.open) == 0 || d.pinged != 0 {
 		return
 	}
-	ack := append(appendFrameHead(nil, len(payload), pingFrame, ackFlag, 0), payload...)
-	d.delaysAck = true
+	d.pinged, d.ping = clock.Now(), [pingLen]byte(payload)
 	d.ahead.Reset()
-	time.AfterFunc(pingAckDelay, func() {
-		d.mu.Lock()
-		d.pingAck, d.delaysAck = ack, false
-		d.mu.Unlock()
-		_, _ = d.conn.Write(nil)
-	})
+	if d.acknowledger == nil {
+		d.acknowledger = time.AfterFunc(pingAckWithin, func() { _, _ = d.conn.Write(nil) })
+	}
+	d.acknowledger.Reset(pingAckWithin)
 }
 
 // noteServers is told the head of each frame that net/http writes. d.mu is held, as for the next four.
@@ -345,8 +352,10 @@ func (d *detour) appendDue(frames []byte) []byte {
 		}
 		b.unreturned = 0
 	}
-	frames = append(frames, d.pingAck...)
-	d.returning, d.pingAck = nil, nil
+	if d.returning = nil; d.pinged != 0 && clock.Now().Sub(d.pinged) >= pingAckWithin/2 {
+		frames, d.pinged = append(appendFrameHead(frames, pingLen, pingFrame, ackFlag, 0), d.ping[:]...), 0
+		d.acknowledger.Stop()
+	}
 	return frames
 }
 
