@@ -17,8 +17,10 @@ func init() {
 		Use:   "lease --addr ADDR [DURATION]",
 		Short: "Show or change how long an owner is trusted",
 		Long: fmt.Sprintf(`Show the cluster's lease, or set it on a live cluster, from %v to %v. 0 goes back to the default, %v.
-A dead owner's shards are away for about this long, and HeldUntil is never further ahead than what is left of it.`, lease.Min, lease.Max, lease.Default),
-		Example: "  rowlock lease 1s",
+A dead owner's shards are away for about this long, and HeldUntil is never further ahead than what is left of it.
+A lease under %v is quick: a lost owner is replaced in about 0.1 s under %[1]v. Use that only if all your storage checks fences.`,
+			lease.Min, lease.Max, lease.Default, lease.QuickBelow),
+		Example: "  rowlock lease 80ms\n  rowlock lease 1s",
 		Args:    cobra.MaximumNArgs(1),
 	}
 	adminCommand(cmd, 10*time.Second, func(ctx context.Context, t target, args []string) error {

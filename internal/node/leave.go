@@ -236,7 +236,7 @@ func (n *node) outlastKeepers(ctx context.Context, in *placement.Incarnation) (w
 func (n *node) mayStillSaveLocks(ctx context.Context, in *placement.Incarnation) bool {
 	m, _ := in.View.Map()
 	needed := len(m.Owned(in.ID)) > 0 || n.backsLeases(m)
-	if !needed || ctx.Err() != nil || in.Context().Err() != nil || n.lease.Left() <= 0 {
+	if !needed || ctx.Err() != nil || in.Context().Err() != nil || n.lease.CutOff() {
 		return false
 	}
 	answers, _ := n.greeter.Greet(ctx, slices.Concat(n.greeter.Known(), n.someOwners()))

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"rowlock/internal/cluster/granting"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
@@ -82,7 +83,8 @@ func (n *node) routes(inspector *inspect.Inspector, closer *closing.Closer) *htt
 
 	// What other nodes call.
 	mux.HandleFunc("POST /v1/lease", n.serveLease)
-	mux.Handle("GET /v1/overdue", answer(n.getOverdue))
+	mux.Handle("GET /v1/overdue", answer(n.opinion((*granting.Service).Overdue)))
+	mux.Handle("GET /v1/suspects", answer(n.opinion((*granting.Service).Suspects)))
 	mux.Handle("POST /v1/hello", accept(n.greeter.Hello))
 	mux.Handle("POST /v1/plan", acceptUpTo(maxPeerRequest, commands.Take))
 	mux.Handle("POST /v1/node/offer", accept(n.considerOffer))

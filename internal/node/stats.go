@@ -99,7 +99,7 @@ func (n *node) ready() error {
 	}
 	m, _ := a.In.View.Map()
 	switch owned, served := len(m.Owned(a.In.ID)), len(a.Server.Stats().Shards); {
-	case n.lease.Left() == 0:
+	case n.lease.CutOff():
 		return renewal.ErrNoLease
 	case n.stopping.Load():
 		return errors.New("it is stopping")
@@ -131,6 +131,7 @@ func (n *node) metrics() metrics.Node {
 			out.Standbys[shard] = m.Shards[shard].Standby.Name
 		}
 		out.LeaseLeft, out.Quorum, out.Closed = n.lease.Left(), in.HasQuorum(), m.Closure.Closed
+		out.Lease = n.lease.Tally()
 	}
 	return out
 }

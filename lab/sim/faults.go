@@ -24,6 +24,8 @@ func (r *run) planFaults() {
 	if r.faults > 0 && r.OneIn(4) {
 		sometime(1+r.Rand.IntN(2), r.harmCoordinators)
 	}
+	sometime(r.leaseChanges, r.changeLease)
+	sometime(r.hiccups, r.hiccup)
 	r.planLasting()
 	r.planSettings()
 	r.planClosures()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -113,6 +114,43 @@ func (r *run) harmCoordinators() {
 	}
 }
 
+// drawQuickLease has one seed in four begin under a quick lease, or change to one. It has dice of its own, so that a seed
+// can be compared with and without it.
+func (p *profile) drawQuickLease(seed uint64) {
+	dice := rand.New(rand.NewPCG(seed, 2))
+	if dice.IntN(4) > 0 {
+		return
+	}
+	p.cluster.Lease = oneOf(dice, lease.Min, lease.Min, lease.Min, 150*ms, lease.Default, lease.Max)
+	p.leaseChanges, p.hiccups = oneOf(dice, 0, 0, 1, 4), oneOf(dice, 0, 1, 2, 4)
+	if p.cluster.Lease >= lease.QuickBelow {
+		p.leaseChanges++
+	}
+}
+
+// changeLease goes from a quick lease to a long one or back, and often strikes an owner while the nodes disagree about that.
+func (r *run) changeLease() {
+	if r.ClusterLease() < lease.QuickBelow {
+		r.SetLease(oneOf(r.Rand, lease.QuickBelow, lease.Default, time.Second, lease.Max))
+	} else {
+		r.SetLease(lease.Min)
+	}
+	if r.OneIn(2) {
+		r.After(r.Between(0, 600*ms), r.hiccup)
+	}
+}
+
+// hiccup keeps a shard's owner from the coordinators for about a quick lease, so that it is suspected and lives on.
+func (r *run) hiccup() {
+	n, d := oneOf(r.Rand, r.Nodes...), r.Between(40*ms, 250*ms)
+	oneOf(r.Rand,
+		func() { r.Pause(&n.Process, d) },
+		func() { r.Partition(n.Host, world.Etcd, d) },
+		func() { r.Deafen(n.Host, world.Etcd, d) },
+		func() { r.Stale(n, 8*d); r.Deafen(n.Host, world.Etcd, d) }, // it goes on asking for a shard that it has lost
+	)()
+}
+
 // auditFailovers requires a reason for each: the node had crashed, or faults had kept it from the coordinators for longer than
 // docs/guarantees.md says that it outlasts.
 func (r *run) auditFailovers() {
@@ -140,6 +178,8 @@ func (r *run) auditFailovers() {
 		tolerated := 600 * time.Millisecond
 		if failover.Long {
 			tolerated = 850 * time.Millisecond
+		} else if failover.Early {
+			tolerated = 35 * time.Millisecond
 		}
 		if apart < tolerated {
 			r.fail(Justified, "a node was replaced at %v, though it had been out of touch for only %v", failover.From, apart)

@@ -48,6 +48,7 @@ type trouble struct {
 	standbyFaults, standbyAmbushes                   int
 	losses                                           int // of an owner, with a client that waits there
 	holderAmbushes, relapses                         int // the latter of an owner that has no standby yet
+	leaseChanges, hiccups                            int
 	surveys                                          bool
 }
 
@@ -214,6 +215,9 @@ func (p *profile) String() string {
 	c := &p.cluster
 	s := fmt.Sprintf("%d nodes, %d shards, %v+%v one way, %d bytes of lock memory, slices of %d, packing above %d, credit %d, lateness %v, idle limit %v, bounds %+v",
 		c.Nodes, c.Shards, c.Latency, c.Jitter, c.Memory, c.Slice, c.PackAbove, c.MostCredit, c.Lateness, c.IdleLimit, c.Bounds)
+	if c.Lease != 0 {
+		s += fmt.Sprintf(", a lease of %v", c.Lease)
+	}
 	s += fmt.Sprintf("; %d clients with %d transactions each; %+v; %+v", p.clients, p.perClient, p.trouble, p.lasting)
 	for _, t := range p.tables {
 		s += fmt.Sprintf("; table %s has %d keys and %+v", t.id, len(t.keys), t.limits)

@@ -151,6 +151,7 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 		r.enrich(random)
 		r.narrow(random)
 	}
+	r.drawQuickLease(seed)
 	r.cluster.Trace, r.views = trace, make([]view, r.cluster.Shards)
 	r.World = world.New(r.cluster, random, r)
 	r.OnReport, r.OnOrder, r.OnDelivery = r.reported, r.ordered, r.delivered

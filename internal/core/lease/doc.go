@@ -53,6 +53,7 @@
 // So an owner whose lease has lapsed may simply ask again. If it gets a lease, no later table has ever had one, and its locks are intact.
 //
 // Which owner is replaced, and when, plays no part in this. The Watch can be wrong and cost transactions, but it cannot cost safety.
+// Nor does the length of a lease: quick.go says why it may be changed at any time.
 package lease
 
 import (
@@ -64,7 +65,9 @@ import (
 const (
 	// Default is the cluster's lease unless an operator sets another, from Min to Max.
 	Default = 500 * time.Millisecond
-	Min     = 300 * time.Millisecond // any shorter, and one lost packet would end it
+	Min     = 80 * time.Millisecond // any shorter, and a client that renews at each tick would be in doubt between ticks
+	// QuickBelow is the shortest lease that outlasts a lost packet. One that is shorter is quick, and has the further rules of quick.go.
+	QuickBelow = 300 * time.Millisecond
 	// Max is a constant, because a coordinator that starts cannot know what the setting was.
 	Max = 3 * time.Second
 	// Long is what an owner asks for while a shorter lease would lapse, or leave its clients too little trust. It is the longest

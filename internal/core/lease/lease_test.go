@@ -175,7 +175,7 @@ func TestACoordinatorDoesNotBlameOthersForItsOwnTrouble(t *testing.T) {
 		return w.Overdue()
 	}
 	w.Expect("n", now)
-	w.Heard("n", time.Duration(newBench().Ask(false, now.Add(time.Second)).PatienceNs), now)
+	w.Heard("n", newBench().Ask(false, now.Add(time.Second)), now)
 	now = now.Add(time.Minute)
 	if run(Default, true) != nil {
 		t.Error("its own pause counts")

@@ -27,3 +27,8 @@ func AcceptLease(w http.ResponseWriter) (*LeaseLink, error) { return AcceptUpgra
 func (c Client) Overdue(ctx context.Context, addr string) ([]string, error) {
 	return get[[]string](ctx, c, addr, "/v1/overdue")
 }
+
+// Suspects asks the coordinator at addr which quick owners it suspects just now. It changes nothing.
+func (c Client) Suspects(ctx context.Context, addr string) ([]string, error) {
+	return get[[]string](ctx, c, addr, "/v1/suspects")
+}

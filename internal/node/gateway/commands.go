@@ -289,7 +289,7 @@ func (in *intake) lock(ctx context.Context, c *command, r lockRequest, asked *pb
 	if started := c.Started(); started != nil {
 		in.started = started
 	}
-	c.mostTrust = grantTrust
+	c.mostTrust = in.stream.gateway.grantTrust()
 	in.queue(c)
 	return nil
 }

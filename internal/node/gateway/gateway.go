@@ -33,6 +33,7 @@ import (
 	"rowlock"
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/core/lease"
 	"rowlock/internal/node/api"
 	pb "rowlock/internal/node/gateway/rowlockv1"
 )
@@ -42,12 +43,13 @@ const maxRequestBytes = 1 << 20
 
 // Config describes a Gateway.
 type Config struct {
-	Node    string           // its name, which every answer bears in the header Rowlock-Node
-	Cluster func() string    // its cluster's id, once it has joined
-	Seeds   []string         // its own address first
-	Options []rowlock.Option // for Dial
-	Ready   func() error     // what health checks report
-	CutOff  func() bool      // whether the node is without a lease; nil if it never is
+	Node    string               // its name, which every answer bears in the header Rowlock-Node
+	Cluster func() string        // its cluster's id, once it has joined
+	Seeds   []string             // its own address first
+	Options []rowlock.Option     // for Dial
+	Ready   func() error         // what health checks report
+	CutOff  func() bool          // whether the node is without a lease; nil if it never is
+	Lease   func() time.Duration // the cluster's; nil for the default
 	Closer  Closer
 	// SetTable changes a table's settings, as the admin interface does.
 	SetTable func(context.Context, api.TableChange) (record.Tables, error)
@@ -64,6 +66,7 @@ type Gateway struct {
 	cluster  func() string
 	ready    func() error
 	cutOff   func() bool
+	lease    func() time.Duration
 	closer   Closer
 	setTable func(context.Context, api.TableChange) (record.Tables, error)
 	locate   func(string) (string, error)
@@ -76,6 +79,9 @@ type Gateway struct {
 // New returns a Gateway, to be mounted and in the end closed.
 func New(config Config) *Gateway {
 	sessions := newRegistry()
+	if config.Lease == nil {
+		config.Lease = func() time.Duration { return lease.Default }
+	}
 	if config.CutOff == nil {
 		config.CutOff = func() bool { return false }
 	}
@@ -84,7 +90,7 @@ func New(config Config) *Gateway {
 	}
 	return &Gateway{
 		node: config.Node, addr: config.Seeds[0], cluster: config.Cluster, ready: config.Ready, cutOff: config.CutOff, locate: config.Locate, tls: config.TLS,
-		closer: config.Closer, setTable: config.SetTable,
+		lease: config.Lease, closer: config.Closer, setTable: config.SetTable,
 		sessions: sessions, clients: clients{config: config, closing: sessions.forgetThoseOf},
 	}
 }

@@ -134,7 +134,7 @@ func (st *stream) renew(c *command) {
 	open := st.open()
 	answer := &pb.Answer{Renewed: make([]uint64, 0, len(open)), RenewedMs: make([]uint32, 0, len(open))}
 	withTrust(open, func(i int, t trust) {
-		if ms, _, err := open[i].promiseOn(t, c.arrived, grantTrust); ms > 0 {
+		if ms, _, err := open[i].promiseOn(t, c.arrived, st.gateway.grantTrust()); ms > 0 {
 			answer.Renewed, answer.RenewedMs = append(answer.Renewed, open[i].number), append(answer.RenewedMs, ms)
 		} else if err != nil && !inDoubt(err) {
 			open[i].tellVerdict(err)

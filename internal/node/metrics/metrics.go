@@ -29,6 +29,7 @@ import (
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
+	"rowlock/internal/node/renewal"
 	"rowlock/internal/node/server"
 )
 
@@ -38,6 +39,7 @@ type Node struct {
 	Server        *server.Server // nil until the node has joined
 	LockMemory    int64
 	LeaseLeft     time.Duration
+	Lease         renewal.Tally
 	Shards, Owned int            // in the cluster, and of those this node's
 	Standbys      map[int]string // by each shard of this node's: its standby's name, or nothing
 	Lost          int            // in the cluster
@@ -119,6 +121,9 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.flag(coordinatorLeader, n.Leader)
 	out.gauge(coordinators, float64(n.Coordinators))
 	out.gauge(leaseLeftSeconds, n.LeaseLeft.Seconds())
+	out.flag(quickLease, n.Lease.Quick)
+	out.counter(leaseLapsesTotal, n.Lease.Lapses)
+	out.counter(falseSuspicionsTotal, n.Lease.FalseSuspicions)
 	out.gauge(clusterShards, float64(n.Shards))
 	out.gauge(lostShards, float64(n.Lost))
 	out.gauge(epochsLeft, float64(wire.MaxEpoch-n.HighestEpoch))

@@ -22,6 +22,7 @@ type coordinator struct {
 	alarm    clock.Time // when that next works, or 0
 	revision int        // of the placement that it has followed; 0 until it has read one
 	members  []*incarnation
+	shards   []assignment
 	long     map[*incarnation]bool // the last request that it heard was made while the owner wanted a long lease
 	started  time.Duration
 	recovery *Fault // or the restart that started it, if any
@@ -65,17 +66,17 @@ func (c *coordinator) follow(p placement) {
 			c.watch.Forget(in.id)
 		}
 	}
-	c.members = p.members
+	c.members, c.shards = p.members, p.shards
 }
 
 func (c *coordinator) answer(in *incarnation, r *wire.LeaseRequest) *wire.LeaseReply {
-	c.watch.Heard(in.id, time.Duration(r.PatienceNs), c.Clock())
+	c.watch.Heard(in.id, r, c.Clock())
 	if f := in.node.crash; f != nil { // a partition has held the request up, and it puts the failover off
 		f.To = max(f.To, c.world.Now+slowFailover)
 	}
 	reply := c.grantor.Answer(c.watch.Screen(in.id, r, c.Clock()), c.Clock())
 	if f := in.failover; f != nil && len(reply.Promised) > 0 {
-		f.Promised = max(f.Promised, c.world.Now+time.Duration(r.LengthNs))
+		f.Promised = max(f.Promised, c.world.Now+time.Duration(reply.LengthNs))
 	}
 	return reply
 }
@@ -102,6 +103,29 @@ func (c *coordinator) tick() {
 		}
 		if votes > len(e.coordinators)/2 && !e.Paused() {
 			c.world.Post(&c.Process, &e.Process, func() { e.end(v, c) })
+		}
+	}
+	for _, id := range c.watch.Suspects() {
+		c.promoteEarly(e.incarnations[id])
+	}
+}
+
+// promoteEarly is controller.PromoteEarly. It does not look whether etcd takes writes, so they can arrive very late.
+func (c *coordinator) promoteEarly(suspect *incarnation) {
+	w, e := c.world, &c.world.etcd
+	votes := 0
+	for _, o := range e.running {
+		if !o.Dead && !o.Paused() && slices.Contains(e.coordinators, o.Name) && slices.Contains(o.watch.Suspects(), suspect.id) {
+			votes++
+		}
+	}
+	if votes <= len(e.coordinators)/2 {
+		return
+	}
+	v := verdict{in: suspect, returns: suspect.returns}
+	for shard, s := range c.shards {
+		if s.owner == suspect && !s.Silent && c.watch.Punctual(s.Standby, c.Clock()) {
+			w.Post(&c.Process, &e.Process, func() { e.promote(v, shard, s) })
 		}
 	}
 }
@@ -212,6 +236,9 @@ func (w *World) Recover(others bool) {
 		e.startCoordinator(name).recovery = f
 	}
 }
+
+// ClusterLease returns the setting.
+func (w *World) ClusterLease() time.Duration { return w.etcd.setting }
 
 // SetLease changes the cluster's lease.
 func (w *World) SetLease(d time.Duration) {

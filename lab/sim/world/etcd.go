@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -57,7 +58,7 @@ func (e *etcd) start(w *World) {
 	e.shards, e.latest, e.moves = make([]assignment, w.Shards), make([]uint64, w.Shards), make([]*Fault, w.Shards)
 	e.openers, e.incarnations = make([]Hosts, w.Shards), map[string]*incarnation{}
 	e.saved, e.losses = make([]assignment, w.Shards), make([]*Fault, w.Shards)
-	e.revision, e.list, e.setting = 1, lease.List{Group: "g", Version: 1}, lease.Default
+	e.revision, e.list, e.setting = 1, lease.List{Group: "g", Version: 1}, cmp.Or(w.Lease, lease.Default)
 	for range 3 {
 		e.coordinators = append(e.coordinators, e.newAddress())
 	}
@@ -105,6 +106,21 @@ func (e *etcd) end(v verdict, by *coordinator) {
 		fit = e.members
 	}
 	e.assign(fit)
+}
+
+// promote gives a suspect's shard to its standby, unless a record has changed since the vote. The incarnation lives on.
+func (e *etcd) promote(v verdict, shard int, s assignment) {
+	if e.shards[shard].Revision != s.Revision || v.in.ended || v.in.returns > v.returns || e.incarnations[s.Standby].ended {
+		return
+	}
+	hosts := v.in.node.Host
+	if s.Inherit && e.latest[shard] < s.Epoch {
+		hosts |= e.openers[shard] // as in end
+	}
+	e.world.note(Failover, hosts, Everyone, slowFailover).Early = true
+	s.Record = s.Failover("")
+	e.put(shard, s)
+	e.publish()
 }
 
 // assign takes the incarnations that have ended out of all records. A shard with no owner, no standby and no mark goes to one of the given members.

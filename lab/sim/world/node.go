@@ -146,6 +146,7 @@ func (n *Node) ask() {
 		return
 	}
 	long := n.Owner.WantsLongLease(n.Clock())
+	n.grantee.NoteLag(n.Owner.Lag(), n.Clock())
 	r := n.grantee.Ask(long, n.Clock())
 	// A real coordinator dials the nodes, so it hears one that has yet to learn of it.
 	names := slices.Clone(n.placement.coordinators)

@@ -39,7 +39,8 @@ type Config struct {
 	Slice           int           // as in the Config of owners, holders and searchers
 	PackAbove       int           // as in held.Config
 	Bounds          locktable.Bounds
-	Trace           io.Writer // nil for none
+	Lease           time.Duration // the cluster's at first, or 0 for the default
+	Trace           io.Writer     // nil for none
 
 	IdleLimit, MarkKept time.Duration // as in owner.Config
 }
