@@ -49,6 +49,7 @@ func init() {
 	f.IntVar(&cfg.Zones, "zones", 0, zonesUsage)
 	f.IntVar(&cfg.Clients, "clients", 0, "client processes (default: one for each 10,000 transactions a second, and at least 3)")
 	f.IntVar(&cfg.Shards, "shards", 64, "shards")
+	f.DurationVar(&cfg.Lease, "cluster-lease", 0, "the cluster's lease at first (default: the seed's choice)")
 	// --sharded and --run check more of the system, by a gain that was not measured. They are off so that a seed keeps its workload.
 	// Turn them on after a change to sharded tables, or to yields and retries (journal/checking-histories.md).
 	f.BoolVar(&cfg.Sharded, "sharded", false, "add traffic on sharded tables")

@@ -120,6 +120,7 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 	f.StringVar(&c.Certs, "certs", "", "the `folder` of an admin's certificate for the cluster at --addr")
 	f.IntVar(&c.Consoles, "consoles", 0, "make the requests of this many open consoles, each at another node")
 	f.DurationVar(&c.RoundTrip, "round-trip", 0, "reach the nodes through a proxy that adds this to a round trip, and up to as much again")
+	f.DurationVar(&c.Lease, "lease", 0, "set the cluster's lease first, as \"rowlock lease\" does")
 	f.StringVar(&c.Policy, "policy", "", "set the coarsening policy of the settlements' tables: single-range or keep-gaps")
 	f.BoolVar(&c.NoSpin, "no-spin", false, "start nodes with --spin 0")
 	f.BoolVar(&c.NoClientSpin, "no-client-spin", false, "dial clients WithoutSpinning")
@@ -204,6 +205,7 @@ func (c *Config) roughFlags(f *pflag.FlagSet, pattern workload.Pattern) {
 		"pause most coordinators (quorum), stall a client (client), add load (surge), or leave it to you (outside)")
 	c.Shares.flags(f)
 	f.IntSliceVar(&c.WillLose, "will-lose", nil, "with --fault outside, the `shards` whose owners you will make fail at --fault-at")
+	f.BoolVar(&c.FailLeader, "fail-leader", false, "the owner that fails is etcd's leader, which is otherwise spared")
 	f.DurationVar(&c.FaultAt, "fault-at", c.FaultAt, "when the fault or the waiting begins; 0 for halfway")
 	f.DurationVar(&c.StallFor, "stall", c.StallFor, "how long it lasts, unless an owner is killed; the default --duration changes by as much")
 	switch pattern {

@@ -31,6 +31,9 @@ type Config struct {
 	Consoles       int      `json:"consoles,omitempty"`
 	KeepAwake      bool     `json:"keep_awake"`
 
+	Lease      time.Duration `json:"lease_ns,omitempty"`
+	FailLeader bool          `json:"fail_leader,omitempty"`
+
 	NoSpin       bool `json:"no_spin,omitempty"`
 	NoClientSpin bool `json:"no_client_spin,omitempty"`
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rowlock"
+	"rowlock/internal/cluster/record"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/workload"
@@ -135,6 +136,11 @@ func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
 		return err
 	}
 	sys.Cluster.admin, sys.Cluster.status = admin, status
+	if c.Lease != 0 {
+		if _, err := admin.SetTable(ctx, seeds[0], api.TableChange{Table: record.Default, LeaseMs: new(c.Lease.Milliseconds())}); err != nil {
+			return err
+		}
+	}
 	for _, s := range c.Settlements() {
 		change := api.TableChange{Table: s.Table.String()}
 		if c.Policy != "" {

@@ -31,7 +31,7 @@ type kind struct {
 
 const ms = time.Millisecond
 
-// Lengths lie on both sides of a client's lease (1.5 s) and of a node's (0.5 to 3 s).
+// Lengths lie on both sides of a client's lease (1.5 s) and of a node's (0.08 to 3 s).
 var kinds = []kind{
 	{"kill-node", 6, mortalNode, 10 * ms, 4000 * ms, (*run).kill},
 	{"kill-leader", 3, theLeader, 10 * ms, 4000 * ms, (*run).kill},
@@ -40,6 +40,8 @@ var kinds = []kind{
 	{"terminate-node", 5, mortalNode, 10 * ms, 1000 * ms, (*run).terminate},
 	{"drain-node", 5, anyNode, 100 * ms, 2000 * ms, (*run).drain},
 	{"pause-node", 9, anyNode, 200 * ms, 5000 * ms, (*run).pause},
+	{"hiccup-node", 4, anyNode, 50 * ms, 250 * ms, (*run).pause}, // a quick owner is suspected, and lives on
+	{"change-lease", 3, anyNode, 50 * ms, 1000 * ms, (*run).changeLease},
 	{"pause-leader", 4, theLeader, 200 * ms, 5000 * ms, (*run).pause},
 	{"isolate-node", 5, anyNode, 200 * ms, 5000 * ms, (*run).isolate},
 	{"isolate-leader", 3, theLeader, 500 * ms, 6000 * ms, (*run).separate},

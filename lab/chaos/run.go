@@ -37,6 +37,8 @@ type Config struct {
 	Retry                          bool // as in traffic.Client
 	Varied                         bool // the seed also draws each client's lease and dialer, and whether there is TLS; see also traffic.Client.Varied
 
+	Lease time.Duration // the cluster's at first; 0 for the default, or for the seed's choice if Varied
+
 	Faults int
 	Gap    time.Duration // the mean time between faults
 	Kinds  []string      // all, if empty
@@ -205,6 +207,12 @@ func (r *run) hosts() map[string]int {
 
 // drive runs the traffic and the faults, and then sees that the cluster recovers.
 func (r *run) drive(steps []step) error {
+	if d := r.drawClusterLease(); d != 0 {
+		fmt.Fprintln(r.Live, "the cluster's lease:", d)
+		if err := r.setLease(0, d); err != nil {
+			return err
+		}
+	}
 	r.result.Before = r.survey(r.admin.StatsAfterGC)
 	stop, err := r.startClients(steps[len(steps)-1].at + calm)
 	if err != nil {

@@ -131,7 +131,7 @@ func (p *profile) drawQuickLease(seed uint64) {
 // changeLease goes from a quick lease to a long one or back, and often strikes an owner while the nodes disagree about that.
 func (r *run) changeLease() {
 	if r.ClusterLease() < lease.QuickBelow {
-		r.SetLease(oneOf(r.Rand, lease.QuickBelow, lease.Default, time.Second, lease.Max))
+		r.SetLease(oneOf(r.Rand, lease.Default, time.Second, lease.Max))
 	} else {
 		r.SetLease(lease.Min)
 	}
