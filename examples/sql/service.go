@@ -106,8 +106,11 @@ func (s *service) startLocks(ctx context.Context) error {
 	for _, n := range nodes {
 		seeds = append(seeds, n.Addr)
 	}
-	s.seeds = strings.Join(seeds, ",")
-	return err
+	if s.seeds = strings.Join(seeds, ","); err != nil {
+		return err
+	}
+	// The store checks fences, so no commit needs time on the lease, and a lost lock node can be replaced in 0.1 s.
+	return exec.CommandContext(ctx, s.path("rowlock"), "lease", "80ms", "--addr", s.seeds).Run()
 }
 
 type node struct {

@@ -203,3 +203,15 @@ func TestALockAvailableThatStartsOverHasAllItsCandidatesAgain(t *testing.T) {
 		t.Errorf("it has picked %v", c.Picked)
 	}
 }
+
+// Rule 17.8. The shard's next owner gives the client only as much longer as its connection took to make.
+func TestAClientCutOffInAMoveGivesUpInTimeThoughItWasSlowToConnect(t *testing.T) {
+	r := newRig(t)
+	r.link.slowness = silentAfter
+	txn := r.holding(0)
+	r.reply(&wire.Reply{Kind: wire.Kind_LEFT, Shard: 0, Epoch: r.epoch})
+	r.pass(DefaultLease, false)
+	r.wantErr(txn, ErrUnavailable)
+	r.pass(silentAfter+TickEvery, false)
+	r.wantErr(txn, ErrAborted)
+}

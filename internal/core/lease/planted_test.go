@@ -29,6 +29,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"3: a new shard is covered by what was promised before it", "grantee.go", " && c.promises.until >= g.until", ""},
 		{"4: a restart waits only for the default lease", "grantor.go", "g.firstFrom = now.Add(Max)", "g.firstFrom = now.Add(Default)"},
 		{"4: a restart reads no epochs", "grantor.go", "g.shards[shard].raise(epoch)", "_, _ = shard, epoch"},
+		{"quick: a successor waits only for a quick lease", "grantor.go", "p.epoch, p.earlier = epoch, p.until", "p.epoch, p.earlier = epoch, p.until.Add(Min-Default)"},
+		{"quick: an owner counts the setting, and not what was promised", "grantee.go", "clock.Discount(time.Duration(r.LengthNs))", "clock.Discount(max(time.Duration(r.LengthNs), g.setting))"},
 		{"5: an old epoch is renewed", "grantor.go", " || c.Epoch < g.shards[c.Shard].epoch", ""},
 		{"6: any list will do", "grantor.go", " && list == g.list", ""},
 		{"6: a newcomer does not wait for the move to end", "grantor.go", "g.joining = p.Joining &&", "g.joining = false &&"},

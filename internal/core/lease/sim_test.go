@@ -93,7 +93,7 @@ type schedule struct {
 	seen    counts
 }
 
-type counts struct{ failovers, moves, resumes int }
+type counts struct{ failovers, moves, resumes, quick int }
 
 func (s *schedule) newProcess() process {
 	return process{float64(time.Hour) * (1 + s.Float64()), 1 + []float64{-0.0099, 0.0099}[s.IntN(2)]}
@@ -182,16 +182,28 @@ func (s *schedule) send(reliable bool, deliver func()) {
 
 func (s *schedule) ask(i int, reliable bool) {
 	n := s.nodes[i]
+	if s.IntN(32) == 0 {
+		n.NoteLag(Min, n.at(s.now))
+	}
 	r := n.Ask(s.IntN(16) == 0, n.at(s.now))
 	for _, addr := range s.maps[n.view].members {
 		s.send(reliable, func() {
 			if c := s.at[addr]; c != nil {
-				reply := c.Answer(r, c.at(s.now))
+				reply := c.Answer(s.screen(r), c.at(s.now))
 				s.trace("coordinator %d to node %d: %v", addr, i, reply)
 				s.send(reliable || s.IntN(2) == 0, func() { s.receive(n, addr, reply) })
 			}
 		})
 	}
+}
+
+// screen is a Watch that suspects anyone at any time.
+func (s *schedule) screen(r *wire.LeaseRequest) *wire.LeaseRequest {
+	if s.latest().setting >= QuickBelow || s.IntN(3) > 0 {
+		return r
+	}
+	w := Watch{nodes: map[string]*watched{"n": {suspected: Min, cleared: 1}}}
+	return w.Screen("n", r, 0)
 }
 
 func (s *schedule) receive(n *simNode, from int, reply *wire.LeaseReply) {
@@ -357,14 +369,46 @@ func (s *schedule) overtake() {
 		replies = append(replies, func() { s.receive(n, addr, reply) })
 	}
 	s.assign()
-	s.now += Min / 2
+	s.now += QuickBelow / 2
 	s.ask(i, true)
 	for _, deliver := range replies {
 		deliver()
 	}
-	s.now += time.Duration(r.LengthNs) - Min/4
+	s.now += max(time.Duration(r.LengthNs)-QuickBelow/4, 0)
 	for other := range s.nodes {
 		s.ask(other, true)
+	}
+}
+
+func (s *schedule) drawSetting() time.Duration {
+	return []time.Duration{Min, Min, QuickBelow, Default, time.Second, Max}[s.IntN(6)]
+}
+
+func (s *schedule) changeSetting() {
+	m := s.latest()
+	m.setting = s.drawSetting()
+	s.write("a new setting", m)
+}
+
+// hurry has every node ask on time for a second, so that quick leases do not fall back. The setting and an owner change meanwhile.
+func (s *schedule) hurry() {
+	for range 40 {
+		s.now += Min / asksPerQuickLease
+		switch s.IntN(20) {
+		case 0:
+			s.changeSetting()
+		case 1, 2:
+			s.assign()
+		}
+		for i, n := range s.nodes {
+			n.fallenBackUntil, n.starvedUntil = 0, 0 // the schedule's jumps of time would otherwise keep them on a long lease
+			if s.IntN(8) > 0 {
+				s.ask(i, true)
+			}
+			if n.Quick() && n.Until() > n.at(s.now) {
+				s.seen.quick++
+			}
+		}
 	}
 }
 
@@ -434,7 +478,7 @@ func (s *schedule) recover() {
 		}
 	}
 	m.list, m.joining, m.members = List{m.list.Group + "'", m.list.Version + s.IntN(2)}, -1, s.Perm(simAddresses)[:len(m.members)]
-	m.old = nil
+	m.old, m.setting = nil, s.drawSetting() // as from an old backup
 	for shard := range m.shards {
 		m.shards[shard] = simShard{owner: s.nodes[s.IntN(simNodes)], epoch: m.shards[shard].epoch + 100}
 	}
@@ -478,11 +522,8 @@ func (s *schedule) actions() []func() {
 			s.nodes[i] = &simNode{process: s.newProcess()}
 			s.learn(s.nodes[i], len(s.maps)-1)
 		}},
-		{1, func() {
-			m := s.latest()
-			m.setting = []time.Duration{Min, Default, time.Second, Max}[s.IntN(4)]
-			s.write("a new setting", m)
-		}},
+		{2, s.changeSetting},
+		{1, s.hurry},
 	}
 	// Each seed has a mix of its own, and leaves some faults out, since one often hides another.
 	var bag []func()
@@ -502,7 +543,7 @@ func runSchedule(seed int, trace func(string, ...any)) *schedule {
 		}
 	}
 	s.unnamed = s.IntN(5) == 0
-	s.maps = []simMap{{list: List{"g", 1}, members: []int{0, 1, 2, 3, 4}[:[]int{1, 3, 3, 5}[s.IntN(4)]], joining: -1, setting: Default}}
+	s.maps = []simMap{{list: List{"g", 1}, members: []int{0, 1, 2, 3, 4}[:[]int{1, 3, 3, 5}[s.IntN(4)]], joining: -1, setting: s.drawSetting()}}
 	for addr := range s.at {
 		s.restart(addr)
 	}
@@ -537,14 +578,14 @@ func TestSeededSchedules(t *testing.T) {
 					t.Errorf("seed %d: %s", seed, s.broken)
 				}
 				mu.Lock()
-				all = counts{all.failovers + s.seen.failovers, all.moves + s.seen.moves, all.resumes + s.seen.resumes}
+				all = counts{all.failovers + s.seen.failovers, all.moves + s.seen.moves, all.resumes + s.seen.resumes, all.quick + s.seen.quick}
 				mu.Unlock()
 			}
 		})
 	}
 	workers.Wait()
 	t.Logf("%+v", all)
-	if schedules > 100 && !t.Failed() && min(all.failovers, all.moves, all.resumes) < schedules/2 {
+	if schedules > 100 && !t.Failed() && min(all.failovers, all.moves, all.resumes, all.quick) < schedules/2 {
 		t.Error("too little happened")
 	}
 }
