@@ -75,7 +75,7 @@ func (in *intake) enlist(ctx context.Context, c *command, asked *pb.Command, beg
 		return err
 	}
 	answer := &pb.Answer{TxnId: s.txn.ID().String(), Token: g.addr + "/" + s.team.secret}
-	answer.TrustMs, _, _ = s.promise(c.arrived, grantTrust) // a renewal tells why there is none
+	answer.TrustMs, _, _ = s.promise(c.arrived, g.grantTrust()) // a renewal tells why there is none
 	in.stream.reply(c, answer, nil)
 	return nil
 }
@@ -137,7 +137,7 @@ func (s *session) promiseWorker(t trust, arrived clock.Time, most time.Duration)
 	if s.ended != nil {
 		return 0, false, s.ended
 	}
-	most = min(most, grantTrust, s.expiry(t.at).Sub(t.at)) // the creator's release may have to wait for so long
+	most = min(most, s.gateway.grantTrust(), s.expiry(t.at).Sub(t.at)) // the creator's release may have to wait for so long
 	if ms, covered, err = s.team.creator.promiseOn(t, arrived, most); err == nil {
 		s.promised = max(s.promised, min(t.at.Add(most), s.team.creator.lastPromise()))
 	}
