@@ -148,6 +148,14 @@ groups:
         annotations:
           summary: Some clients cannot reach an owner, and it has not been replaced.
 
+      - alert: RowlockNodeSick
+        # One bad spell is over in half a minute.
+        expr: rowlock_sick == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.instance }} is sick: {{ $labels.seen }}. Run "rowlock status".'
+
       - alert: RowlockCoordinatorMissing
         expr: sum(rowlock_coordinator) < max(rowlock_coordinators)
         for: 5m

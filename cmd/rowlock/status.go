@@ -42,6 +42,7 @@ func printStatus(out io.Writer, s api.Status) error {
 	if len(s.WithoutStandby) > 0 && s.MayHaveStandbys() {
 		fmt.Fprintf(out, "NO STANDBY: %d shards would lose their mirrored transactions with their owner\n", len(s.WithoutStandby))
 	}
+	printSick(out, s.Sick)
 	printZones(out, s.Nodes)
 	printVersions(out, s.Nodes)
 	fmt.Fprintln(out)
@@ -53,7 +54,7 @@ func printStatus(out io.Writer, s api.Status) error {
 			continue
 		}
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%d\t%s\t%s\n", n.Name, n.Addr, len(n.Shards), len(n.StandbyOf),
-			n.Stats.Txns, n.Stats.Waiters, humanize.IBytes(uint64(n.Stats.Memory)), roles(n))
+			n.Stats.Txns, n.Stats.Waiters, humanize.IBytes(uint64(n.Stats.Memory)), roles(n, s.Sick.Has(n.Addr)))
 	}
 	printJams(w, s.Jams)
 	return w.Flush()
@@ -83,6 +84,16 @@ func printAwaitedKeepers(out io.Writer, s api.Status) {
 		case !slices.Contains(s.Keepers.GivenUp, k.Addr):
 			fmt.Fprintf(out, "a full start would wait for the keeper %s: start it, or if its folder is gone for good, run \"rowlock give-up %[1]s\"\n", k.Name)
 		}
+	}
+}
+
+func printSick(out io.Writer, sick record.Sick) {
+	for _, n := range sick {
+		outcome := "It gives up its shards until it is well"
+		if !n.Sheds {
+			outcome = "It keeps its shards, because the other nodes could not take its place"
+		}
+		fmt.Fprintf(out, "SICK: %s: %s. %s.\n", n.Name, n.Seen, outcome)
 	}
 }
 
@@ -119,6 +130,11 @@ func health(s api.Status) string {
 	if !s.Ready {
 		troubles = append(troubles, "NOT READY: "+s.Problem)
 	}
+	for _, n := range s.Nodes {
+		if s.Sick.Has(n.Addr) && len(n.Shards) > 0 {
+			troubles = append(troubles, fmt.Sprintf("SLOW: %s is sick and has %d shards", n.Name, len(n.Shards)))
+		}
+	}
 	if len(s.Jams) > 0 {
 		j := s.Jams[0]
 		troubles = append(troubles, fmt.Sprintf("JAMMED: table %s has kept calls awaiting admission for %s", j.Table, elapsed(j.LastedMs)))
@@ -144,7 +160,7 @@ func printJams(w io.Writer, jams []api.Jam) {
 	}
 }
 
-func roles(n api.NodeStatus) string {
+func roles(n api.NodeStatus, sick bool) string {
 	var roles []string
 	add := func(has bool, role string) {
 		if has {
@@ -152,8 +168,9 @@ func roles(n api.NodeStatus) string {
 		}
 	}
 	add(n.Stats.LeaseMs == 0, "NO LEASE")
+	add(sick, "SICK")
 	add(n.Draining, "draining")
-	add(len(n.Shards)+len(n.StandbyOf) == 0 && !n.Draining, "spare")
+	add(len(n.Shards)+len(n.StandbyOf) == 0 && !n.Draining && !sick, "spare")
 	add(n.Coordinator, "coordinator")
 	add(n.Leader, "etcd leader")
 	add(n.Controller, "controller")

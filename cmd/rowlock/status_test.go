@@ -35,3 +35,17 @@ func TestTheStatusShowsOverloadedClients(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStatusNamesASickNodeAndWhatWasSeen(t *testing.T) {
+	for first, shards := range map[string][]int{": SLOW: n1 is sick and has 2 shards\n": {3, 4}, ": ready\n": nil} {
+		s := api.Status{Ready: true, Sick: record.Sick{{Name: "n1", Addr: "a", Seen: "it is late", Sheds: true}},
+			Nodes: []api.NodeStatus{{Name: "n1", Addr: "a", Shards: shards, Stats: &api.Stats{LeaseMs: 1}}}}
+		var out strings.Builder
+		if err := printStatus(&out, s); err != nil {
+			t.Fatal(err)
+		}
+		if got := out.String(); !strings.Contains(got, first) || !strings.Contains(got, "SICK: n1: it is late. It gives up") || !strings.HasSuffix(got, "SICK\n") {
+			t.Errorf("it says:\n%s", got)
+		}
+	}
+}

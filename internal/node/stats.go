@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -60,10 +61,7 @@ func (n *node) stats() api.Stats {
 				Txns: shard.Txns, Waiters: shard.Waiters, Memory: shard.Memory, Closure: shard.Closure})
 		}
 	}
-	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		s.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
-	}
+	s.CPUSeconds = cpuSeconds()
 	if self, err := procfs.Self(); err == nil {
 		if status, err := self.NewStatus(); err == nil {
 			s.RSS, s.PeakRSS = int64(status.VmRSS), int64(status.VmHWM)
@@ -72,10 +70,16 @@ func (n *node) stats() api.Stats {
 	return s
 }
 
-// measureLoads tells the controller, through the lease's requests, each shard's calls a second, and the garbage collector how busy the node is.
+func cpuSeconds() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}
+
+// measureLoads tells the controller, through the lease's requests, each shard's calls a second and the process's CPU, and the garbage collector how busy the node is.
 func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 	before, then := map[int]server.ShardStats{}, time.Now()
-	var steal stealMeter
+	cpuBefore := cpuSeconds()
 	for clock.Sleep(ctx, time.Second) == nil {
 		loads, after, now := map[uint32]float64{}, map[int]server.ShardStats{}, time.Now()
 		stats := srv.Stats()
@@ -86,8 +90,11 @@ func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 				loads[uint32(s.Shard)] = math.Round(float64(s.Calls-b.Calls) / now.Sub(then).Seconds())
 			}
 		}
-		n.lease.SetBurden(record.Burden{Loads: loads, Lateness: srv.Lateness(), Stolen: steal.measure(len(loads) > 0)})
-		before, then = after, now
+		cpu := cpuSeconds()
+		n.lease.ChangeBurden(func(b *record.Burden) {
+			b.Loads, b.Cores, b.CoresUsed = loads, float64(runtime.GOMAXPROCS(0)), (cpu-cpuBefore)/now.Sub(then).Seconds()
+		})
+		before, then, cpuBefore = after, now, cpu
 	}
 }
 
@@ -129,6 +136,9 @@ func (n *node) metrics() metrics.Node {
 		out.HighestEpoch, out.Lost, out.Standbys = m.HighestEpoch(), len(m.Lost()), map[int]string{}
 		for _, shard := range m.Owned(in.ID) {
 			out.Standbys[shard] = m.Shards[shard].Standby.Name
+		}
+		if i := slices.IndexFunc(m.Sick, func(s record.SickNode) bool { return s.Addr == n.self.Addr }); i >= 0 {
+			out.Sickness = m.Sick[i].Seen
 		}
 		out.LeaseLeft, out.Quorum, out.Closed = n.lease.Left(), in.HasQuorum(), m.Closure.Closed
 		out.Lease = n.lease.Tally()

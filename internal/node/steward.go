@@ -34,6 +34,7 @@ func (n *node) steward(in *placement.Incarnation, service *granting.Service) {
 			continue
 		}
 		m, _ := in.View.Map()
+		n.takeLeadFromSick(service, m)
 		c, list, now := m.Checkpoint(in.Cluster()), service.MemberList(), clock.Now()
 		lists, changing := c.Keepers.Version+c.Coordinators.Version, c.Keepers.Changing() || c.Coordinators.Moving()
 		if !changing && lists == last.lists && list.Changed == last.members && now.Sub(last.asked) < pollKeepersEvery {

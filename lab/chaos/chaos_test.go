@@ -81,7 +81,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	r, err := Run(t.Context(), Config{Binary: localtest.Binary(t), Lab: localtest.Lab(t), Dir: keptIfFailed(t), Seed: 1, Live: io.Discard,
-		Kinds: slices.DeleteFunc(Kinds(), func(k string) bool { return slices.Contains(quietKinds, k) || slices.Contains(preparedKinds, k) }),
+		Kinds: slices.DeleteFunc(Kinds(), func(k string) bool {
+			return k == "sick-node" || slices.Contains(quietKinds, k) || slices.Contains(preparedKinds, k)
+		}),
 		Nodes: 5, Clients: 2, Shards: 16, Rate: 400, Faults: 12, Gap: time.Second, Stalls: 2 * time.Second})
 	if err != nil {
 		t.Fatal(err)

@@ -60,6 +60,7 @@ var kinds = []kind{
 	{"stall-disks", 2, anyNode, 1000 * ms, 6000 * ms, (*run).stallDisks},
 	{"stall-etcd", 2, anyNode, 1000 * ms, 6000 * ms, (*run).stallEtcd},
 	{"lose-packets", 3, anyNode, 1000 * ms, 6000 * ms, (*run).losePackets},
+	{"sick-node", 4, anyNode, 3000 * ms, 9000 * ms, (*run).sicken},
 	{"dead-port", 3, anyNode, 500 * ms, 6000 * ms, (*run).deadPort},
 	{"isolate-holders", 4, anyNode, 500 * ms, 5000 * ms, (*run).isolateHolders},
 	{"kill-holders", 2, anyNode, 10 * ms, 2000 * ms, (*run).killHolders},

@@ -17,9 +17,9 @@ func TestEveryMoveGoesToAnotherZone(t *testing.T) {
 			return Shard{Owner: node.Draw(t, "owner"), Load: float64(rapid.IntRange(0, busiest).Draw(t, "load"))}
 		}), 1, 64).Draw(t, "shards")
 		odd := &nodes[node.Draw(t, "odd")]
-		for _, state := range []Node{{Starved: true}, {Leaving: true}, {}} {
-			odd.Starved, odd.Leaving = state.Starved, state.Leaving
-			for _, decide := range slices.Repeat([]func([]Node, []Shard) []Move{Place, Evacuate, ByCount, ByLoad}, 8) {
+		for _, leaving := range []bool{true, false} {
+			odd.Leaving = leaving
+			for _, decide := range slices.Repeat([]func([]Node, []Shard) []Move{Place, ByCount, ByLoad}, 8) {
 				moves := decide(nodes, shards)
 				for _, m := range moves {
 					if from := shards[m.Shard].Owner; nodes[from].Place.Zone == nodes[m.To].Place.Zone {

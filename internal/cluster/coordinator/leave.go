@@ -25,6 +25,13 @@ func (sv *Supervisor) StepDown(ctx context.Context) {
 	}
 }
 
+// TakeLeadFrom makes this node's member etcd's leader, if the member at peer is that now.
+func (sv *Supervisor) TakeLeadFrom(ctx context.Context, peer string) {
+	if m := sv.member.Load(); m != nil && sv.Votes() {
+		m.takeLeadFrom(ctx, peer)
+	}
+}
+
 // AskToStop reports whether the quorum can do without this node's member, and if so tells the others that it is about to.
 // Two must not each count on the other, so each says that it means to stop before it asks.
 // A single coordinator has nobody to wait for.

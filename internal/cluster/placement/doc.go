@@ -14,6 +14,7 @@
 //	/rowlock/map/marks/N      record.Marks of the raft group before, from shard N on. Each counts until its shard has a record
 //	/rowlock/map/closure      record.Closure, once the cluster has been closed
 //	/rowlock/map/ever-marked  true, once a shard has had a mark
+//	/rowlock/map/sick         record.Sick, once a node has been
 //	/rowlock/map/placed       with an external etcd: the tally of the map's records
 //	/rowlock/map/version      written with every change to the map
 //	/rowlock/heartbeats/ADDR  written just before a failover

@@ -4,10 +4,9 @@ import "time"
 
 // A Burden is what a node tells the coordinators of its work, with each request for its lease. It is never stored.
 type Burden struct {
-	Loads    map[uint32]float64 // calls a second, by shard
-	Lateness time.Duration      // of its clients' packets, if it has many clients
-	Stolen   float64            // the share of its machine's time that the host has lately given to others
-	Unsteady bool               // it keeps standing still for longer than an owner may
+	Loads            map[uint32]float64 // calls a second, by shard
+	Cores, CoresUsed float64            // that its process may use, and has used in the last second
+	Findings         []Finding          // only a grantor has any
 }
 
 // Load returns the calls a second of all its shards.
@@ -16,4 +15,13 @@ func (b Burden) Load() (sum float64) {
 		sum += calls
 	}
 	return sum
+}
+
+// A Finding is a grantor's word that another node answers late. Package health has the rules.
+type Finding struct {
+	Addr         string
+	Sure         bool          // or else it is only a suspect
+	Excess       time.Duration // by which suspects are ranked
+	By           time.Duration
+	Share, Usual float64 // of its probes that were late by so much, and of its peers'
 }

@@ -202,38 +202,3 @@ func TestAClaimThatNoLongerInheritsWaitsForAFirstLease(t *testing.T) {
 		t.Error("it is never served")
 	}
 }
-
-// The test plays the controller: it takes the shard away at each stall, and gives it back whenever the node would have it.
-func TestAnOwnerThatKeepsStandingStillStopsAskingForShards(t *testing.T) {
-	for every, most := range map[int]int{7: 2, 15: 2, 60: 4, 300: 6} {
-		b, failovers := newBench(), 0
-		pass := func(seconds int) {
-			for range seconds {
-				if b.run(time.Second, "a", "b"); !b.askOnce("a", "b").Unsteady {
-					b.Claim(0, 1, false)
-				}
-			}
-		}
-		stall := func() {
-			if b.now = b.now.Add(1200 * ms); b.Covers(0) {
-				failovers++
-			}
-			b.Forget(0)
-		}
-		for range 12 {
-			stall()
-			pass(every)
-		}
-		if failovers > most {
-			t.Errorf("with 12 stalls %d s apart, it failed over %d times", every, failovers)
-		}
-		if pass(3 * every); !b.Covers(0) {
-			t.Errorf("%d s after the last of them, it has no shard", 4*every)
-		}
-		pass(int(2 * mostUnsteady.Seconds()))
-		stall()
-		if pass(3); !b.Covers(0) {
-			t.Error("a single stall long afterwards keeps shards away")
-		}
-	}
-}

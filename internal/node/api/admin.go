@@ -21,6 +21,8 @@ type Status struct {
 	AwaitsRecovery bool `json:"awaits_recovery,omitempty"`
 	// Risk says which one more loss would stop the cluster, if any would. It does not change Ready.
 	Risk string `json:"risk,omitempty"`
+	// Sick lists the nodes that are much slower than the rest. They do not change Ready.
+	Sick record.Sick `json:"sick,omitempty"`
 	// Jams lists the longest first. They do not change Ready, which is what a script waits for between two restarts.
 	Jams []Jam `json:"jams"`
 

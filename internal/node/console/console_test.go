@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -208,10 +209,24 @@ func TestConsole(t *testing.T) {
 	stop()
 	p.shows("#state", "ready")
 
+	throttled, unthrottle := context.WithCancel(t.Context())
+	var throttling sync.WaitGroup
+	throttling.Go(func() {
+		for ; throttled.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			cluster.Signal(2, syscall.SIGSTOP)
+			time.Sleep(100 * time.Millisecond)
+			cluster.Signal(2, syscall.SIGCONT)
+		}
+	})
+	p.shows("#problem", "n2 is sick: ")
+	p.shows("#nodes .down", "n2sick")
+	unthrottle()
+	throttling.Wait()
+
 	if err := cluster.Signal(2, syscall.SIGSTOP); err != nil {
 		t.Fatal(err)
 	}
 	defer cluster.Kill(2)
-	p.shows("#problem", "n2")
-	p.shows("#nodes .down", "n2")
+	p.shows("#problem", "no answer from n2")
+	p.shows("#nodes .down", "n2no answer")
 }

@@ -44,7 +44,7 @@ func (in *Inspector) status(ctx context.Context, addStats func(context.Context, 
 	}
 	s := api.Status{Cluster: disk.Cluster.ID, From: in.config.Self.Name, Quorum: err == nil, Shards: len(m.Shards),
 		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Seating: m.Seating, Keepers: m.Keepers, Nodes: in.listNodes(m, memberList), Jams: []api.Jam{}}
-	s.LowestFence, s.Closed = lowestFence(m), m.Closure.Closed
+	s.LowestFence, s.Closed, s.Sick = lowestFence(m), m.Closure.Closed, m.Sick
 	s.Lost = lostShards(m, s.Nodes)
 	addStats(ctx, &s)
 	problems := judge(&s, m, memberList)

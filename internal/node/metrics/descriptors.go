@@ -48,6 +48,7 @@ var (
 	ready                             = describe("ready", "Whether /readyz succeeds.")
 	quorum                            = describe("quorum", "Whether a quorum of etcd has lately answered the node.")
 	draining                          = describe("draining", "Whether the node is handing over its shards, or has.")
+	sick                              = describe("sick", "Whether the node answers much later than the others, and what they have seen.", "seen")
 	coordinator                       = describe("coordinator", "Whether the node votes in etcd.")
 	coordinatorLeader                 = describe("coordinator_leader", "Whether the node leads etcd.")
 	coordinators                      = describe("coordinators", "The coordinators that the cluster should have; 0 with an external etcd.")

@@ -43,6 +43,7 @@ type Node struct {
 	Shards, Owned int            // in the cluster, and of those this node's
 	Standbys      map[int]string // by each shard of this node's: its standby's name, or nothing
 	Lost          int            // in the cluster
+	Sickness      string         // what the other nodes have seen, if this one is sick
 	Zone          string
 	Moves         uint64
 	Trunks        int64     // on which it relays
@@ -116,6 +117,7 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.flag(ready, n.Ready)
 	out.flag(quorum, n.Quorum)
 	out.flag(draining, n.Draining)
+	out.add(prometheus.GaugeValue, sick, float64(min(len(n.Sickness), 1)), n.Sickness)
 	out.flag(clusterClosed, n.Closed)
 	out.flag(coordinator, n.Coordinator)
 	out.flag(coordinatorLeader, n.Leader)

@@ -76,7 +76,7 @@ func TestMetrics(t *testing.T) {
 	for _, line := range []string{
 		"calls_total 4", "waits_total 2", "gap_waits_total 1", "coarsenings_total 1", "wait_seconds_count 1",
 		"timeouts_total 1", `table_calls_total{table="0"} 2`, `table_waits_total{table="0"} 1`, `table_timeouts_total{table="0"} 0`, `table_timeouts_total{table="1"} 1`,
-		`shard_waiting_calls{shard="0"} 1`, "serving_shards 2", "cluster_shards 2", "quorum 1", "ready 1", "coordinator 1", "coordinators 1",
+		`shard_waiting_calls{shard="0"} 1`, "serving_shards 2", "cluster_shards 2", "quorum 1", "ready 1", "coordinator 1", "coordinators 1", `sick{seen=""} 0`,
 	} {
 		await("rowlock_" + line)
 	}
@@ -86,7 +86,7 @@ func TestMetrics(t *testing.T) {
 		}
 	}
 	for _, used := range regexp.MustCompile(`rowlock_\w+(\{le="[^"]*"\})?`).FindAllString(string(must(os.ReadFile(rules))), -1) {
-		if !strings.Contains(page, "\n"+used+" ") && !strings.Contains(page, "\n"+used+"{table=") {
+		if !strings.Contains(page, "\n"+used+" ") && !strings.Contains(page, "\n"+used+"{") {
 			t.Errorf("an alert uses %s, which the node does not have", used)
 		}
 	}

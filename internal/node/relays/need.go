@@ -17,6 +17,9 @@ const (
 	term       = 30 * time.Second // longer than a failover or a stall holds up the load
 	// The first term's load includes the pile that the crowd had left, and to give up relays too soon would cause another.
 	lowLoad = 0.25
+
+	// MostLateness is from when a relay is short of time, even though its own clients are paced.
+	MostLateness = 8 * time.Millisecond
 )
 
 // A need says whether an owner should have trunks, by rules 1 and 5.

@@ -91,13 +91,19 @@ func (a *Agent) vet(ctx context.Context, shard int, s record.Shard) record.Owner
 		a.Log.Warn("a move is off", "shard", shard, "to", s.Next.Name, "why", err)
 		return record.Owner{}
 	}
-	if a.Draining() {
+	if a.shedsDuties() {
 		if to, found := a.roomierThan(s.Next, &a.slots[shard].suggested, a.memoryOf(shard)); found {
 			a.Log.Info("a shard's receiver has no room for it: trying another", "shard", shard, "full", s.Next.Name, "to", to.Name)
 			return to
 		}
 	}
 	return s.Next
+}
+
+// shedsDuties reports whether the node is to be no owner and no standby.
+func (a *Agent) shedsDuties() bool {
+	m, _ := a.In.View.Map()
+	return a.Draining() || m.Sick.Sheds(a.In.Self().Addr)
 }
 
 func (a *Agent) memoryOf(shard int) int64 {

@@ -39,8 +39,9 @@ func (a *Agent) roomierThan(next record.Owner, suggested *suggestions, memory in
 		return next, false
 	}
 	list, _ := placement.ReadMemberList(ctx, a.In.Store()) // without it, next is tried
+	latest, _ := a.In.View.Map()
 	members := slices.DeleteFunc(list.Members, func(m record.Member) bool {
-		return m.ID == a.In.ID || m.ID == next.ID || m.Draining || m.Capacity == 0 || suggested.has(m.ID)
+		return m.ID == a.In.ID || m.ID == next.ID || m.Draining || latest.Sick.Has(m.Addr) || m.Capacity == 0 || suggested.has(m.ID)
 	})
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] }) // so that several shards spread
 	// The batches grow, so that few are asked if many have room, and a thousand in five steps.

@@ -139,6 +139,12 @@ func (s *Sender) attach(p *peer, conn *transport.Conn) {
 // noStream marks a ping, and its answer.
 const noStream = 0
 
+// Ping sends Serve a message that it only answers.
+func Ping(conn *transport.Conn) {
+	conn.Queue(&wire.Changes{Stream: noStream})
+	conn.Flush()
+}
+
 // use returns once conn has failed, and is freed.
 func (s *Sender) use(ctx context.Context, p *peer, conn *transport.Conn) {
 	defer conn.Free()
@@ -148,8 +154,8 @@ func (s *Sender) use(ctx context.Context, p *peer, conn *transport.Conn) {
 	var heard atomic.Bool
 	var pinging sync.WaitGroup
 	pinging.Go(func() {
-		for heard.Store(true); clock.Sleep(ctx, pingEvery) == nil && heard.Swap(false); conn.Flush() {
-			conn.Queue(&wire.Changes{Stream: noStream})
+		for heard.Store(true); clock.Sleep(ctx, pingEvery) == nil && heard.Swap(false); {
+			Ping(conn)
 		}
 		conn.Close()
 	})

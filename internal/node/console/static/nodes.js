@@ -8,8 +8,9 @@ const isDown = node => !node.stats || node.stats.lease_ms === 0;
 const bar = (share, colour) => html('div', { class: 'bar ' + colour }, html('i', { style: { width: 100 * (share || 0) + '%' } }));
 
 export function drawNodes(status, rates) {
-  const nodes = status.nodes.filter(node => node.name.includes(byId('node-filter').value.trim()));
-  nodes.sort((a, b) => isDown(b) - isDown(a) || (b.shards.length > 0) - (a.shards.length > 0));
+  const nodes = status.nodes.filter(node => node.name.includes(byId('node-filter').value.trim()))
+    .map(node => ({ ...node, sick: status.sick?.some(sick => sick.addr === node.addr) ?? false }));
+  nodes.sort((a, b) => isDown(b) - isDown(a) || b.sick - a.sick || (b.shards.length > 0) - (a.shards.length > 0));
   const most = { calls: Math.max(1, ...rates.nodes.values()), memory: Math.max(...status.nodes.map(n => n.stats?.memory ?? 0)) };
   byId('nodes').className = classes({ dense: nodes.length > mostCards });
   byId('nodes').replaceChildren(...(nodes.length ? nodes.map(n => card(n, rates.nodes.get(n.name) ?? 0, most)) : [empty('No node has that name.')]));
@@ -17,7 +18,7 @@ export function drawNodes(status, rates) {
 
 function role(node) {
   if (isDown(node)) return node.stats ? 'no lease' : 'no answer';
-  const work = node.draining ? 'draining' : node.shards.length ? `${node.shards.length} shard${node.shards.length > 1 ? 's' : ''}` : node.standby_of.length ? 'standby' : 'spare';
+  const work = node.draining ? 'draining' : node.sick ? 'sick' : node.shards.length ? `${node.shards.length} shard${node.shards.length > 1 ? 's' : ''}` : node.standby_of.length ? 'standby' : 'spare';
   return work + (node.leader ? ', etcd leader' : node.coordinator ? ', etcd' : '');
 }
 
@@ -26,7 +27,7 @@ function card(node, calls, most) {
   const facts = s ? [`${rate(calls)} calls/s`, `${count(s.waiters)} waiting`, `${bytes(s.memory)} locks`, `${bytes(s.rss)} RSS`] : [];
   const small = facts.map(fact => html('small', {}, fact));
   return html('div', {
-    class: classes({ node: true, down: isDown(node), idle: !isDown(node) && !node.shards.length }),
+    class: classes({ node: true, down: isDown(node) || node.sick, idle: !isDown(node) && !node.sick && !node.shards.length }),
     title: [`${node.name} at ${node.addr}` + (node.zone ? ` in zone ${node.zone}` : ''), role(node), `standby of ${node.standby_of.length} shards`, ...facts].join('\n'),
   },
   html('div', {}, html('b', {}, node.name), html('small', {}, role(node))),

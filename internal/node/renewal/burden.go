@@ -1,0 +1,20 @@
+package renewal
+
+import (
+	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/wire"
+)
+
+// ChangeBurden changes what each request carries to the controller.
+func (r *Renewer) ChangeBurden(change func(*record.Burden)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.burden)
+}
+
+func tellBurden(r *wire.LeaseRequest, b record.Burden) {
+	r.Loads, r.Cores, r.CoresUsed = b.Loads, b.Cores, b.CoresUsed
+	for _, f := range b.Findings {
+		r.Findings = append(r.Findings, &wire.LateNode{Addr: f.Addr, Sure: f.Sure, ExcessNs: int64(f.Excess), ByNs: int64(f.By), Share: f.Share, Usual: f.Usual})
+	}
+}
