@@ -31,6 +31,9 @@ func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 // Sub returns t-u.
 func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
+// MostError is how far off the time between two readings of Now can be, beside the drift that Discount allows for.
+const MostError = 3 * time.Millisecond
+
 // Discount shortens a lease for its holder, whose clock may run up to 2% slower than the grantor's.
 func Discount(lease time.Duration) time.Duration { return lease - lease/50 }
 

@@ -18,8 +18,8 @@ import (
 const (
 	// tolerance is how far the wall clock's lead may change unnoticed, and how long a measurement may take.
 	tolerance = time.Millisecond
-	// measureEvery keeps what a slew adds under half of the tolerance. Time can be off by about 3 ms in all,
-	// which the Discount of the shortest lease covers.
+	// measureEvery keeps what a slew adds under half of the tolerance. Time can be off by MostError in all,
+	// and the holder of a node's lease allows for that.
 	measureEvery = 5 * time.Millisecond
 )
 

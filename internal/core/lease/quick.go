@@ -22,12 +22,14 @@ import (
 //
 // # No key is held twice, whatever the setting is or was
 //
-// The proof in doc.go never uses the setting. It needs these four facts, and the rules above keep them all:
+// The proof in doc.go never uses the setting. It needs these five facts, and the rules above keep them all:
 //
 //   - A successor waits for the promises that were made, and not for the setting. So after a change from 3 s to 80 ms it still waits
 //     for up to 3 s, and nodes need not learn of a change in any order.
 //   - An owner counts the length in each reply, and not the length that it asked for. So rule 4 shortens both sides of a promise alike,
 //     and it shortens none that was made earlier.
+//   - An owner's lease ends before the promises do. 2% of a quick lease is less than two clocks can be misread by,
+//     so the owner takes off leastMargin instead.
 //   - A coordinator that has forgotten its promises waits for Max. So does every coordinator of a restarted or restored cluster,
 //     whichever setting its folder or its backup had.
 //   - A promotion is a new epoch with a first lease, like any failover. The suspect may be alive and may never hear of that,

@@ -128,3 +128,26 @@ func TestASuspectThatReturnsKeepsToItsQuickLease(t *testing.T) {
 		t.Errorf("it never asked for more than %v", longest)
 	}
 }
+
+func TestEveryLeaseAllowsForTwoMisreadClocks(t *testing.T) {
+	for _, setting := range []time.Duration{Min, 200 * ms, QuickBelow, Default} {
+		b := newBench()
+		b.Follow(List{"g", 1}, nil, setting)
+		b.run(time.Second, "a", "b", "c")
+		if margin := b.grantors["a"].shards[0].until.Sub(b.Until()); margin < 2*clock.MostError {
+			t.Errorf("a lease of %v ends only %v before its promises", setting, margin)
+		}
+	}
+}
+
+func TestANewShardWaitsForNothingWhileTheLeaseShortens(t *testing.T) {
+	b := newBench()
+	b.Follow(List{"g", 1}, nil, Min)
+	for epoch := uint64(2); epoch < 60; epoch++ {
+		b.run(10*ms, "a", "b", "c")
+		b.Claim(0, epoch, true)
+		if r := b.askOnce("a", "b", "c"); !b.Covers(0) {
+			t.Fatalf("%v does not cover the shard", r)
+		}
+	}
+}
