@@ -68,6 +68,7 @@ These entries were written for the present core.
 | --- | --- |
 | [a-sql-engine](a-sql-engine.md) | what a real SQL engine found, and what the library gained for it |
 | [shared-transactions](shared-transactions.md) | several processes lock for one transaction, and none trusts a rival's lock |
+| [past-waits](past-waits.md) | owners follow long waits by the clock, and charge each holder for its own share |
 | [slewed-clocks](slewed-clocks.md) | leases run on a clock that chrony does not slew |
 | [eased-tests-and-checkers](eased-tests-and-checkers.md) | the verdict on each, and what is still loose |
 | [tests-changed-since-e3ee674e](tests-changed-since-e3ee674e.md) | which became looser, and which fixes nobody has checked |

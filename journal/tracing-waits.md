@@ -4,7 +4,7 @@
 - **Options.** Name the blocker in the call's answer, or in a message of its own. Find the tracer in each call's context, or on the client.
 - **Choice.** A message of its own, sent only for a traced call that waits. The tracer is an option of the client, and OpenTelemetry is in a package apart.
 - **Deciding number.** Without a tracer, a short transaction took 4.7, 4.8 and 4.9 µs, against 4.7, 4.7 and 5.1 before, and the same one allocation of 512 bytes.
-- **Status.** It stands.
+- **Status.** It stands, but [each later blocker is named too](past-waits.md).
 
 *The code of what lost.* The other options were not built, so they have no commit.
 

@@ -2,13 +2,14 @@
 //
 //	client, err := rowlock.Dial(ctx, seeds, rowlock.WithTracer(otelrowlock.Tracer{}))
 //
-// A call that waits becomes a span named "rowlock wait", under the span of its context. A call that does not wait adds
-// nothing, and one whose context has no span that is being recorded is not traced at all. The attributes are:
+// A call that waits becomes a span named "rowlock wait", under the span of its context. If several were in its way in turn, each has
+// a span for its own share. A call that does not wait adds nothing, and one whose context has no span that is being recorded is not traced at all.
+// The attributes are:
 //
 //	rowlock.table, rowlock.mode              what the call asked for
 //	rowlock.txn.id, rowlock.txn.label        its own transaction
-//	rowlock.blocker.id, .blocker.label       who was in its way as the wait began, if anyone: see [rowlock.LockWait]
-//	error.type                               if it failed: deadlock, yield, timeout, aborted, unavailable, canceled or other
+//	rowlock.blocker.id, .blocker.label       who was in its way, if that is known: see [rowlock.LockWait]
+//	error.type                               on its last span, if it failed: deadlock, yield, timeout, aborted, unavailable, canceled or other
 //
 // The ids are those that "rowlock locks" shows and "rowlock kill" takes. Keys are left out, since they may be personal data.
 // To find a blocker's own trace, add [Txn] to the span that it runs under, and search for its id.

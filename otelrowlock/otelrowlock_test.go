@@ -108,6 +108,34 @@ func TestAWaitIsASpanWithItsTableAndItsBlocker(t *testing.T) {
 	}
 }
 
+func TestEachHolderHasASpanForItsOwnShare(t *testing.T) {
+	r := newRequest(t)
+	first, second, txn := r.client.Begin(), r.client.Begin(), r.client.Begin()
+	for _, holder := range []*rowlock.Txn{first, second} {
+		if _, err := holder.Lock(r.Context(), 7, rowlock.Exclusive, rowlock.Int(int64(holder.ID().Seq))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var handedOver time.Time
+	var releasing sync.WaitGroup
+	releasing.Go(func() {
+		r.awaitWaiter()
+		handedOver = time.Now()
+		first.Release(r.Context())
+		time.Sleep(time.Second)
+		second.Release(r.Context())
+	})
+	if _, err := txn.Lock(r.ctx, 7, rowlock.Exclusive, rowlock.Int(int64(first.ID().Seq)), rowlock.Int(int64(second.ID().Seq))); err != nil {
+		t.Fatal(err)
+	}
+	releasing.Wait()
+	early := r.wantSpan(wait(7, txn, attributes{"rowlock.blocker.id": first.ID().String()}))
+	late := r.wantSpan(wait(7, txn, attributes{"rowlock.blocker.id": second.ID().String()}))
+	if early.EndTime().Before(handedOver) || late.StartTime().Before(early.EndTime()) || late.EndTime().Sub(late.StartTime()) < time.Second/2 {
+		t.Errorf("the first holder left at %v, and the spans are from %v to %v, and from %v to %v", handedOver, early.StartTime(), early.EndTime(), late.StartTime(), late.EndTime())
+	}
+}
+
 func TestAWaitInAGapThatTimesOutNamesItsBlockerToo(t *testing.T) {
 	r := newRequest(t)
 	settlement, txn := r.hold("", 7, 10, 20, 30, 40), r.client.Begin(rowlock.WithLockTimeout(time.Second))

@@ -84,12 +84,22 @@ func findTheBlocker(t *testing.T, secure bool) {
 			}
 		}
 	}
+	time.Sleep(100 * time.Millisecond) // so that the wait is a long one
+	run("^long waits that have ended: 0\n$", "waits", "--past", "1h")
 	if _, err := run("its locks on n1 were gone", "kill", chain[1]); err != nil || <-granted != nil || !errors.Is(blocker.Err(), rowlock.ErrAborted) {
 		t.Errorf("kill: %v; the blocker: %v", err, blocker.Err())
 	}
 	if _, err := run("no node knows", "kill", chain[1]); err == nil {
 		t.Error("killing nothing counts as a success")
 	}
+	past := `\n\S+ +payment .* was granted shared 15 in table 7, on n1\n  ` + chain[1] + ` +"job\\x1b\[2J" .* held 15 \(coarsened range\)\n(?s:.*)ended: 1\n$`
+	for _, filter := range [][]string{nil, {"--label", "pay"}, {"--label", "job"}, {"--txn", chain[1]}, {"--table", "7", "--key", "15"}} {
+		run(past, append([]string{"waits", "--past", "1h"}, filter...)...)
+	}
+	for _, filter := range [][]string{{"--past", "1ms"}, {"--label", "rent"}, {"--table", "8"}, {"--key", "16"}, {"--older", "1h"}} {
+		run("^long waits that have ended: 0\n$", append([]string{"waits", "--past", "1h"}, filter...)...)
+	}
+	run("^rowlock: --past must be above 0", "waits", "--past", "-1s")
 
 	winner, victim := client.Begin(rowlock.WithLabel("rent"), rowlock.WithPriority(1)), client.Begin(rowlock.WithLabel("refund"))
 	_, first := winner.Lock(ctx, 8, rowlock.Exclusive, rowlock.Int(1))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,15 +19,30 @@ func init() {
 and so the one to look at, or to end with "rowlock kill". Filters choose waiting calls; their chains are
 followed to the root wherever they lead.
 
-Then come the calls that wait to be admitted to a table, and the transactions that have lately yielded.`,
+Then come the calls that wait to be admitted to a table, and the transactions that have lately yielded.
+
+With --past, show the waits of 100 ms or more that have ended, the longest first, and each holder's share
+of them. There --txn and --label choose a waiter or a holder. The nodes keep these in memory, and only the latest.`,
 		Example: `  rowlock waits --older 1s
-  rowlock waits --label payments`,
+  rowlock waits --label payments
+  rowlock waits --past 8h --label settlement`,
 	}
 	q := inspectCommand(cmd, api.Client.Waits, printWaits)
 	cmd.Flags().DurationVar(&q.Older, "older", 0, "only calls that have waited at least this long")
+	cmd.Flags().DurationVar(&q.Past, "past", 0, "show the long waits that have ended within this time, and not the present ones")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.Flag("past").Changed && q.Past <= 0 {
+			return fmt.Errorf("--past must be above 0, not %v", q.Past)
+		}
+		return nil
+	}
 }
 
 func printWaits(w io.Writer, waits api.Waits) {
+	if waits.Past != nil {
+		printPast(w, *waits.Past)
+		return
+	}
 	if len(waits.Links) > 0 {
 		fmt.Fprintln(w, "TXN\tLABEL\tBLOCKS\tAGE\tSTATE")
 	}
@@ -54,6 +70,41 @@ func printWaits(w io.Writer, waits api.Waits) {
 	fmt.Fprintln(w)
 	printOutside(w, waits)
 	printYields(w, waits.Yields)
+}
+
+func printPast(w io.Writer, past api.Past) {
+	if len(past.Waits) > 0 {
+		fmt.Fprintln(w, "TXN\tLABEL\tTIME\tENDED\tWHAT")
+	}
+	for _, wait := range past.Waits {
+		outcome := "was not granted"
+		if wait.Granted {
+			outcome = "was granted"
+		} else if wait.Yielded {
+			outcome = "had yielded, and waited for"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s %s %s in table %s, on %s\n", wait.Waiter, label(wait.Label), elapsed(wait.WaitedMs),
+			wait.Ended.Local().Format(time.DateTime), outcome, wait.Mode, wait.Keys, wait.Table, wait.Node)
+		rest := wait.WaitedMs
+		for _, share := range wait.Shares {
+			what := fmt.Sprintf("held %s", share.Keys)
+			if share.Queued {
+				what = fmt.Sprintf("was in the way of the queue for %s", share.Keys)
+			}
+			if share.Gap {
+				what += " (coarsened range)"
+			}
+			fmt.Fprintf(w, "  %s\t%s\t%s\t\t%s\n", share.Holder, label(share.Label), elapsed(share.Ms), what)
+			rest -= share.Ms
+		}
+		if rest > wait.WaitedMs/20 {
+			fmt.Fprintf(w, "  the rest\t\t%s\t\tbrief holders, a queue, or a jammed table\n", elapsed(rest))
+		}
+	}
+	fmt.Fprintf(w, "long waits that have ended: %d\n", past.Total)
+	if past.Partial {
+		fmt.Fprintln(w, "INCOMPLETE: there were more long waits in that time than the nodes keep")
+	}
 }
 
 func printOutside(w io.Writer, waits api.Waits) {

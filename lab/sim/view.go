@@ -149,6 +149,8 @@ func (r *run) Replied(n *world.Node, c *world.Client, m *wire.Reply) {
 			call.coarsened = true
 		}
 		r.checkBlocker(m.Blocker)
+	case wire.Kind_BLOCKER:
+		r.checkBlocker(m.Blocker)
 	case wire.Kind_RECALL:
 		r.counts.Recalls++
 	case wire.Kind_WELCOME:

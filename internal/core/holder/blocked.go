@@ -3,7 +3,9 @@ package holder
 import (
 	"fmt"
 	"strings"
+	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
@@ -19,19 +21,36 @@ type Blocker struct {
 	Queued      bool
 }
 
-// noteBlocker returns whom a reply names as being in the way of c, or nil. Of a call that waits in several places, the first is traced.
-func (c *Call) noteBlocker(reply *wire.Reply) *Blocker {
-	if reply.Blocker == nil {
-		return nil
-	}
-	b := blockerOf(reply.Blocker)
-	if c.Blocker == nil && c.Traced {
-		c.Blocker = b
-	}
-	return b
+// A Share is a part of a traced call's waiting, which lasts until the next begins or the call ends.
+type Share struct {
+	From    clock.Time
+	Blocker *Blocker // nil if nobody is known to have been in the way
 }
 
+// mostShares bounds a call's memory, and its trace. The last is for all the rest, and so names nobody.
+const mostShares = 64
+
+// blocked handles BLOCKER.
+func (h *Holder) blocked(reply *wire.Reply) {
+	q := h.out.get(reply.Id)
+	if q == nil || q.op != wire.Op_LOCK || q.call == nil || len(q.call.Shares) == mostShares {
+		return
+	}
+	c, share := q.call, Share{max(q.call.since, h.now.Add(-time.Duration(reply.WaitedNs))), blockerOf(reply.Blocker)}
+	if n := len(c.Shares); n > 0 {
+		share.From = max(share.From, c.Shares[n-1].From)
+	}
+	if len(c.Shares) == mostShares-1 {
+		share.Blocker = nil
+	}
+	c.Shares = append(c.Shares, share)
+}
+
+// blockerOf returns nil for nil.
 func blockerOf(b *wire.Blocker) *Blocker {
+	if b == nil {
+		return nil
+	}
 	return &Blocker{deadlock.WaitOf(b.Wait), strings.Clone(b.HolderLabel), b.Queued}
 }
 

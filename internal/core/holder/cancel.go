@@ -53,7 +53,7 @@ func (h *Holder) undone(c *Call, u undo, reply *wire.Reply) {
 	if !c.op.locks() {
 		return
 	}
-	if b := c.noteBlocker(reply); b != nil && c.state != asking {
+	if b := blockerOf(reply.Blocker); b != nil && c.state != asking {
 		c.StoppedBy = b
 	}
 	if p := c.waitingPart(); p != nil && u.scope == waitsInTable {

@@ -3,6 +3,7 @@ package locktable
 import (
 	"slices"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 )
@@ -14,6 +15,7 @@ type Block struct {
 	Mode            keyspace.Mode  // the call's
 	Keys            keyspace.Range // where the call meets the blocker
 	Claim           keyspace.Range // the blocker's range there, or else the key
+	Since           clock.Time     // when the blocker got that, unless it is Queued
 	Gap             bool           // they meet in a coarsened range: the blocker's, held or awaited, or the one that the call needs
 	Queued          bool           // the blocker holds nothing in its way, but has a call ahead of it, or stops one
 }
@@ -37,7 +39,7 @@ func (w *Wait) Queuing() Queuing {
 func (w *Wait) blockByLock(in *held.Claim, l *held.Lock) Block {
 	return Block{
 		Waiter: w.Branch, Blocker: BranchOf(l.Holding), Table: w.holding.table.id, Mode: in.Mode,
-		Keys: meetingLock(in, l), Claim: l.Keys, Gap: l.Form == held.Coarsened || in.Form == held.Coarsened,
+		Keys: meetingLock(in, l), Claim: l.Keys, Since: l.Since, Gap: l.Form == held.Coarsened || in.Form == held.Coarsened,
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
+	"rowlock/internal/net/wire"
 )
 
 // A history remembers what is too short for a survey to meet. A call that does not wait never touches it.
@@ -16,6 +17,10 @@ type history struct {
 	mu        sync.Mutex
 	deadlocks []Deadlock
 	yields    []Yield
+
+	// The long waits that have ended, by length: under 1 s, under 10 s, and more. So a flood of short ones leaves the worst alone.
+	past     [3][]*PastWait
+	lastLoss clock.Time // when one was missed, or the latest that has been forgotten ended
 
 	samples []WaitSample // a ring
 	taken   int          // samples, ever
@@ -42,6 +47,43 @@ func (h *history) addYield(y Yield) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.yields = append(h.yields[max(0, len(h.yields)+1-recent):], y)
+}
+
+// pastPerLength of each length are kept. With the longest keys and labels that is 4 MiB in all, and usually a tenth of it.
+const pastPerLength = 512
+
+// Lasted returns how long the call waited.
+func (w *PastWait) Lasted() time.Duration { return w.Ended.Sub(w.Began) }
+
+func (h *history) addWait(w *PastWait) {
+	if w.Lasted() < wire.LongAfter || w.Mode == 0 {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	kept := &h.past[0]
+	if w.Lasted() >= 10*time.Second {
+		kept = &h.past[2]
+	} else if w.Lasted() >= time.Second {
+		kept = &h.past[1]
+	}
+	if len(*kept) == pastPerLength {
+		h.lastLoss, *kept = max(h.lastLoss, (*kept)[0].Ended), slices.Delete(*kept, 0, 1)
+	}
+	*kept = append(*kept, w)
+}
+
+func (h *history) miss(now clock.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lastLoss = max(h.lastLoss, now)
+}
+
+// PastWaits returns those that are remembered, in no order, and the last time that one was left out, or 0.
+func (o *Owner) PastWaits() (_ []*PastWait, lastLoss clock.Time) {
+	o.history.mu.Lock()
+	defer o.history.mu.Unlock()
+	return slices.Concat(o.history.past[:]...), o.history.lastLoss
 }
 
 // Deadlocks returns the most recent ones, oldest first.

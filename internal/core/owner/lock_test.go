@@ -136,7 +136,7 @@ func TestACallIsToldWhoIsInItsWay(t *testing.T) {
 	}
 
 	b.waits(with(lockOf(3, 1, 5), func(q *wire.Request) { q.Traced = true }))
-	wantBlocker("a traced wait", b.only(wire.Kind_QUEUED).Blocker)
+	wantBlocker("a traced wait", b.only(wire.Kind_BLOCKER).Blocker)
 
 	b.ok(lockOf(4, 1, 6))
 	b.replies = nil

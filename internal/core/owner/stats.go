@@ -139,6 +139,7 @@ func WaitBound(bucket int) time.Duration { return 50 * time.Microsecond << bucke
 
 // noteWaited is for a wait that ends.
 func (s *shard) noteWaited(w *locktable.Wait) {
+	s.endTrace(w)
 	if w.Manner == wire.Manner_WAIT {
 		waited := s.now.Sub(w.Since)
 		s.times.Counts[min(bits.Len64(uint64(max(0, waited-1)/WaitBound(0))), WaitBuckets)]++

@@ -108,6 +108,8 @@ type Waits struct {
 	TotalOutside int    `json:"total_outside"`
 
 	Yields []Yield `json:"yields"` // of the last ten minutes, the latest first. Each node remembers 64
+
+	Past *Past `json:"past,omitempty"` // in an overview, or in place of all the rest if the query has a Past
 }
 
 // A Yield tells of a transaction that let go of its locks, because it waited for something long while another waited for it.

@@ -22,6 +22,7 @@ type Query struct {
 	Label   string        // a part of it
 	Name    string        // of a prepared transaction
 	Older   time.Duration // the age of a holder, or how long a call has waited
+	Past    time.Duration // list the long waits that have ended within this time, and not the present ones
 	Largest bool          // list the largest holdings, not the oldest
 	Limit   int           // rows of each list
 }
@@ -39,6 +40,7 @@ func (q Query) Encode() string {
 	set("label", q.Label, q.Label != "")
 	set("name", q.Name, q.Name != "")
 	set("older", q.Older.String(), q.Older != 0)
+	set("past", q.Past.String(), q.Past != 0)
 	set("largest", "1", q.Largest)
 	set("limit", strconv.Itoa(q.Limit), q.Limit != 0)
 	return v.Encode()
@@ -55,6 +57,11 @@ func DecodeQuery(v url.Values) (q Query, err error) {
 	}
 	if len(q.Txns) > MaxLimit {
 		return q, errors.New("too many transactions")
+	}
+	if v.Has("past") {
+		if q.Past, _ = time.ParseDuration(v.Get("past")); q.Past <= 0 {
+			return q, fmt.Errorf("past is a time above 0, such as 10m, not %s", v.Get("past"))
+		}
 	}
 	if v.Has("older") {
 		q.Older, err = time.ParseDuration(v.Get("older"))

@@ -12,6 +12,7 @@ const (
 	DeadlocksPart Parts = "d"
 	TopPart       Parts = "t"
 	YieldsPart    Parts = "y"
+	PastPart      Parts = "p"
 )
 
 // A Report is one node's share of an answer about the whole cluster. Its size is bounded, whatever the node holds.
@@ -32,6 +33,7 @@ type Report struct {
 
 	Yields     []Yield    `json:"yields"`
 	Deadlocks  []Deadlock `json:"deadlocks"`
+	Past       Past       `json:"past"`
 	Top        Top        `json:"top"`
 	WaitCounts []uint64   `json:"wait_counts"` // the histogram of wait times
 }

@@ -185,6 +185,14 @@ func TestConsole(t *testing.T) {
 	p.shows("#graph", "1 yielded")
 	p.has(0, "main img")
 
+	slow, late := client.Begin(rowlock.WithLabel(hostile)), client.Begin(rowlock.WithLabel("late "+hostile), rowlock.WithLockTimeout(time.Second))
+	slow.Lock(t.Context(), 10, rowlock.Exclusive, rowlock.Bytes([]byte(hostile)))
+	late.Lock(t.Context(), 10, rowlock.Shared, rowlock.Bytes([]byte(hostile)))
+	p.shows("#past", "late "+hostile)
+	p.shows("#past", `shared "`+hostile+`" in table 10`+hostile)
+	p.shows("#past", "not granted")
+	p.has(0, "main img")
+
 	mixed := client.Begin()
 	_, first := mixed.Lock(t.Context(), 8, rowlock.NoKeyUpdate, rowlock.Int(1), rowlock.Int(2), rowlock.Int(3))
 	if _, err := mixed.Lock(t.Context(), 8, rowlock.KeyShare, rowlock.Int(9)); first != nil || err != nil {

@@ -13,6 +13,8 @@ import (
 func (in *Inspector) Waits(ctx context.Context, q api.Query) (api.Waits, error) {
 	if _, err := filterOf(q); err != nil {
 		return api.Waits{}, err
+	} else if q.Past > 0 {
+		return in.pastWaits(ctx, q)
 	}
 	everywhere := api.Query{} // a chain can leave the table that it starts in
 	reports, from, coverage, err := in.askOwners(ctx, everywhere, api.BlockersPart+api.YieldsPart, q)

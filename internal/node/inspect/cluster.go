@@ -76,9 +76,10 @@ func (in *Inspector) Overview(ctx context.Context) api.Overview {
 	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(n api.NodeStatus) bool {
 		return n.Stats == nil || len(n.Shards) == 0 && n.Stats.Deadlocks == 0
 	})
-	reports, from, coverage := in.reports(ctx, nodes, api.BlockersPart+api.YieldsPart+api.DeadlocksPart+api.TopPart, api.Query{Limit: overviewRows})
+	reports, from, coverage := in.reports(ctx, nodes, api.BlockersPart+api.YieldsPart+api.DeadlocksPart+api.TopPart+api.PastPart, api.Query{Limit: overviewRows, Past: overviewPast})
 	coverage.Unanswered = append(coverage.Unanswered, status.Unanswered...)
 	o.Waits = in.chains(ctx, reports, from, coverage, false, overviewLinks)
+	o.Waits.Past = mergePast(reports, overviewRows)
 	o.Coverage, o.Deadlocks, o.Top = o.Waits.Coverage, mergeDeadlocks(reports, overviewRows), mergeTop(reports, coverage, overviewRows)
 	for i, r := range reports {
 		o.WaitCounts[from[i].Name] = r.WaitCounts

@@ -61,6 +61,9 @@ func (in *Inspector) Report(ctx context.Context, parts api.Parts, q api.Query) (
 	if wants(api.YieldsPart) {
 		r.Yields = in.ownYields(srv, f, q.Limit)
 	}
+	if wants(api.PastPart) {
+		r.Past = in.ownPast(srv, f, q)
+	}
 	times := srv.WaitTimes()
 	r.WaitCounts = times.Counts[:]
 	return r, nil
