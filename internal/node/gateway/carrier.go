@@ -57,9 +57,10 @@ type carrier struct {
 	sending  sync.Mutex // the writer has it from the start until it has greeted, and for good once it has ended
 	leftOver []byte     // the message that flush could not write; guarded by sending
 	due      notify.Signal
-	prodded  atomic.Bool // by showLife
-	unsigned int         // bytes that have been read since a sign of life was last due
-	signed   clock.Time  // when the last was given for such bytes
+	prodded  atomic.Bool  // by showLife
+	unsigned atomic.Int64 // bytes that have been read since the last message, or since a sign of life was last due
+	peeked   int          // bytes of an unfinished message that the desk has heard
+	signed   clock.Time   // when the last was given for such bytes
 }
 
 type carrierKey struct{}
@@ -110,16 +111,14 @@ func (c *carrier) Read(p []byte) (int, error) {
 }
 
 // hear renews the leases, and lets the caller know that its bytes are arriving.
-func (c *carrier) hear(bytes int) {
-	c.stream.hear()
-	if c.unsigned += bytes; c.unsigned < signBytes {
-		return
+func (c *carrier) hear(bytes int) (now clock.Time) {
+	if now = c.stream.hear(); c.unsigned.Add(int64(bytes)) >= signBytes {
+		if c.unsigned.Store(0); now.Sub(c.signed) >= signPause {
+			c.signed = now
+			c.showLife()
+		}
 	}
-	c.unsigned = 0
-	if now := clock.Now(); now.Sub(c.signed) >= signPause {
-		c.signed = now
-		c.showLife()
-	}
+	return now
 }
 
 // showLife has a message sent, which may be empty.
@@ -349,6 +348,7 @@ func (c *carrier) unsent() []byte {
 
 // compose returns a pb.Answers.
 func (c *carrier) compose(answers []byte, greeting string) []byte {
+	c.unsigned.Store(0)
 	if cutOff := c.stream.gateway.cutOff(); cutOff || greeting != "" {
 		answers, _ = proto.MarshalOptions{}.MarshalAppend(answers, &pb.Answers{Stream: greeting, CutOff: cutOff}) // a name is ASCII
 	}

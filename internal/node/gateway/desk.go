@@ -67,7 +67,10 @@ func (d *desk) takeFrom(c *carrier, mayDial bool) clock.Time {
 	if d.batch.reset(); !taken {
 		whole = 0 // the carrier skips the commands that have been started, and meets any error again
 	}
-	now := st.hear()
+	now := c.hear(max(0, len(come)-c.peeked))
+	if c.peeked = 0; taken {
+		c.peeked = len(come) - whole
+	}
 	if again := c.bypass.Advance(whole, len(come), !taken); again {
 		d.arrivals.add(c)
 	} else {

@@ -26,7 +26,7 @@ func TestATrustThatAGrantHasOvertakenPromisesNoMoreThanThatGrants(t *testing.T) 
 func TestAWorkersGrantWaitsForWhatTheOthersWerePromised(t *testing.T) {
 	now, team := clock.Now(), new(team)
 	member := func(lease time.Duration) *session {
-		return &session{gateway: new(Gateway), team: team, expires: now.Add(lease)}
+		return &session{gateway: New(Config{Seeds: []string{""}}), team: team, expires: now.Add(lease)}
 	}
 	team.creator = member(200 * time.Millisecond)
 	team.creator.holds.Store(true)

@@ -55,6 +55,19 @@ func TestANodeShowsLifeWhileItReadsCommandsThatItCannotAnswer(t *testing.T) {
 	}
 }
 
+func TestANodeShowsLifeWhileItReadsShortMessagesThatItCannotAnswer(t *testing.T) {
+	t.Parallel()
+	s, table := openStream(t, sharedLocks(t)), newTable()
+	s.do(lockIn(1, table, 0))
+	time.Sleep(20 * time.Millisecond) // for its carrier to rest
+	for txn := range uint64(20) {
+		s.send(lockIn(2+txn, table, make([]int64, 20)...))
+		time.Sleep(time.Millisecond)
+	}
+	defer time.AfterFunc(patience, s.hangUp).Stop()
+	must(s.rpc.Receive())(t)
+}
+
 func TestPartOfAMessageRenewsTheLeasesOfAStreamThatIsPassedOn(t *testing.T) {
 	t.Parallel()
 	const lease, parts = 3 * time.Second, 100
