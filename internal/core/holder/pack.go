@@ -9,6 +9,7 @@ import (
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/poison"
 )
 
 // A Request is some keys of one table, in one mode.
@@ -18,8 +19,8 @@ type Request struct {
 	Keys  []keyspace.Key
 }
 
-// packing is a call's keys as they will be sent. Its lists are used again, and so are the Holder's only until Env.Finished.
-// Packed bytes are written once and never again, since an UNDO or a count can need a frame long after its call has returned.
+// packing is a call's keys as they will be sent. Its lists and bytes are used again, and so are the Holder's only until Env.Finished.
+// An UNDO or a count can need a frame long after its call has returned, so those call keepFrames.
 type packing struct {
 	asks   []ask
 	askOf  []int // by request, if there are several
@@ -83,11 +84,15 @@ func (p *packing) empty() {
 func (p *packing) emptyParts() {
 	clear(p.parts)
 	clear(p.frames)
-	p.parts, p.frames, p.packed = p.parts[:0], p.frames[:0], nil
+	poison.Bytes(p.packed)
+	p.parts, p.frames, p.packed = p.parts[:0], p.frames[:0], p.packed[:0]
 }
 
+// keepFrames gives up the bytes of the present frames, which are then never written again.
+func (p *packing) keepFrames() { p.packed = nil }
+
 func (p *packing) isBig() bool {
-	return cap(p.keys) > keysPerFrame || cap(p.frames)+cap(p.asks) > 4*keyspace.DefaultShards
+	return cap(p.keys) > keysPerFrame || cap(p.packed) > 2*wire.MaxKeyBytes || cap(p.frames)+cap(p.asks) > 4*keyspace.DefaultShards
 }
 
 func checkKeys(mode keyspace.Mode, keys ...keyspace.Key) error {
