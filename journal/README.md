@@ -146,6 +146,9 @@ These entries were written for the present core.
 | [spinning](spinning.md) | where the night's slowest 1% went; busy nodes and clients keep threads awake while cores are free |
 | [riding-releases](riding-releases.md) | on a busy link a release shares the next request's packet |
 | [pumps](pumps.md) | threads of the client's own save CPU and lose on the tail; one busy client gets four drivers |
+| [thin-clients](thin-clients.md) | where the time goes with 200 clients, and at 100,000 a second from one process |
+| [leading-callers](leading-callers.md) | a caller of a quiet client reads its own reply |
+| [release-later](release-later.md) | a release that nobody waits for rides for longer |
 | [spinning-as-a-switch](spinning-as-a-switch.md) | replaced: a simpler spin, which halved the median and left the p99 |
 | [resting-clients](resting-clients.md) | a client that only holds locks wakes only to renew them |
 | **Users and operators** | |

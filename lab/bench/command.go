@@ -166,6 +166,7 @@ func (c *Config) workloadFlags(f *pflag.FlagSet) {
 	f.BoolVar(&c.LockAll, "lock-all", false, "short transactions make one call, by LockAll, and not one for each table; only the Go client has it")
 	f.BoolVar(&c.ValidateFirst, "validate", c.ValidateFirst, "short transactions call Validate before they hold their locks")
 	f.DurationVar(&c.TrustLease, "trust-lease", 0, "with --validate: ask no owner if HeldUntil is at least this far ahead")
+	f.BoolVar(&c.ReleaseLater, "release-later", false, "short transactions end with ReleaseLater, and so go by Begin")
 	f.IntVar(&c.Open, "open", 0, "idle transactions that hold 15 keys each throughout")
 
 	f.Int64SliceVar(&c.Rows, "rows", c.Rows, "rows of each settlement, in the busiest tables")

@@ -59,6 +59,7 @@ type Config struct {
 	LockAll       bool          `json:"lock_all,omitempty"`
 	ValidateFirst bool          `json:"validate,omitempty"`
 	TrustLease    time.Duration `json:"trust_lease_ns,omitempty"`
+	ReleaseLater  bool          `json:"release_later,omitempty"`
 
 	Rows     []int64 `json:"rows"`
 	CallSize int     `json:"call_size"`
@@ -336,7 +337,7 @@ func (c Config) short() workload.Short {
 	s.TableSkew, s.KeySkew = c.TableSkew, c.KeySkew
 	s.AtOnce, s.Validate, s.TrustLease = c.LockAll, c.ValidateFirst, c.TrustLease
 	s.MaxKeys, s.HotTables, s.AnyOrder, s.PrivateFirst, s.OneIn = c.Keys, c.HotTables, c.AnyOrder, c.Private, c.OneIn
-	s.Retry, s.RetryWaiters = c.ByBegin != beginAll, c.ByBegin == beginNone
+	s.Retry, s.RetryWaiters, s.ReleaseLater = c.ByBegin != beginAll && !c.ReleaseLater, c.ByBegin == beginNone, c.ReleaseLater
 	if c.Rate > 0 { // in a closed loop every caller would soon be stuck behind a settlement
 		s.Inside, s.KeyChecks = c.Inside, c.KeyChecks
 	}

@@ -234,8 +234,11 @@ func transact(t *history.Txn, dice *rand.Rand) (fatal error) {
 	if dice.IntN(2) == 0 {
 		validate(t)
 	}
-	if dice.IntN(10) == 0 {
+	switch dice.IntN(10) {
+	case 0:
 		abandon(t)
+	case 1, 2:
+		return cmp.Or(fatal, timed(long, t.ReleaseLater).err)
 	}
 	return cmp.Or(fatal, release(t).err)
 }

@@ -13,7 +13,13 @@ import (
 type Rowlock struct{ *rowlock.Client }
 
 // Begin implements Client.
-func (c Rowlock) Begin(o Options) Txn { return o.wrap(c.Client.Begin(o.TxnOptions()...)) }
+func (c Rowlock) Begin(o Options) Txn {
+	t := c.Client.Begin(o.TxnOptions()...)
+	if o.ReleaseLater {
+		return laterTxn{rowlockTxn{t}}
+	}
+	return o.wrap(t)
+}
 
 // Run implements Retrier.
 func (c Rowlock) Run(ctx context.Context, o Options, attempt func(Txn) error) error {
@@ -63,6 +69,14 @@ func (t rowlockTxn) LockAll(ctx context.Context, requests []rowlock.Request) ([]
 func (t rowlockTxn) LockAvailable(ctx context.Context, table keyspace.Table, mode keyspace.Mode, limit int, keys []keyspace.Key) ([]keyspace.Key, error) {
 	taken, _, err := t.Txn.LockAvailable(ctx, table, mode, limit, keys...)
 	return taken, err
+}
+
+// A laterTxn is for Options.ReleaseLater.
+type laterTxn struct{ rowlockTxn }
+
+func (t laterTxn) Release(context.Context) error {
+	t.ReleaseLater()
+	return nil
 }
 
 // A trustingTxn commits within HeldUntil: see Options.TrustLease.

@@ -58,6 +58,8 @@ type Options struct {
 	RangeCall int
 	// TrustLease has Validate ask no owner, as long as HeldUntil leaves this long for the commit. Zero is never.
 	TrustLease time.Duration
+	// ReleaseLater ends a transaction from Begin with that, where the service has it.
+	ReleaseLater bool
 }
 
 // A Grant is what a service says about a call that it granted. Peers leave it empty.

@@ -38,7 +38,7 @@ func (d *Driver) resumed(c *Call) {
 	if next := c.next; next != nil {
 		stack := next.stack
 		c.next = nil
-		next.done <- struct{}{}
+		d.handBack(next)
 		prefetch.All(next)
 		stack.Load()
 	}
@@ -52,8 +52,10 @@ func (d *Driver) wake(finished []*Call) {
 	for _, c := range finished {
 		if c.flight != nil {
 			c.flight.Landed()
+		} else if c.unattended != nil {
+			d.endUnattended(c)
 		} else {
-			c.done <- struct{}{}
+			d.handBack(c)
 		}
 	}
 }

@@ -17,12 +17,14 @@ const (
 	lastRide = time.Millisecond
 	// With fewer transactions open, the next request may well be waiting for this very release.
 	leastOpenToRide = 8
+	// A release whose caller has gone on waits for so long. That is about one commit, so its keys are held at most twice as long.
+	laterWithin = 4 * time.Millisecond
 )
 
 // riders belong to whoever has the turn.
 type riders struct {
-	boarding bool    // what the holder sends now may wait
-	conns    []*conn // that have requests waiting
+	patience time.Duration // how long what the holder sends now may wait
+	conns    []*conn       // that have requests waiting
 }
 
 // A ride is a connection's part in that.
@@ -34,23 +36,41 @@ type ride struct {
 	usualGap time.Duration // between those
 }
 
-// mayRide spares the transactions whose keys are in demand, and those that a wait would make much longer.
-func (d *Driver) mayRide(t *holder.Txn, c *Call, now clock.Time) bool {
-	return c.IsRelease() && d.holder.Open() >= leastOpenToRide && t.UnhinderedFor(now) >= 4*longestRideWait
+// patienceOf spares the transactions whose keys are in demand, and those that a wait would make much longer.
+func (d *Driver) patienceOf(t *holder.Txn, c *Call, now clock.Time) time.Duration {
+	if c.IsRelease() && d.holder.Open() >= leastOpenToRide && t.UnhinderedFor(now) >= 4*longestRideWait {
+		return longestRideWait
+	}
+	return 0
+}
+
+// ReleaseLater starts the release c of a borrowed t, and returns. Once the owners have answered, c is freed and t goes to Config.Released.
+func (d *Driver) ReleaseLater(t *holder.Txn, c *Call) {
+	d.With(func(h *holder.Holder, now clock.Time) {
+		if c.unattended = t; t.UnhinderedFor(now) > 0 && !t.IsPrepared() {
+			d.riders.patience = laterWithin
+		}
+		h.Start(t, &c.Call, now)
+		d.riders.patience = 0
+	})
+}
+
+func (d *Driver) endUnattended(c *Call) {
+	d.config.Released(c.unattended, c.Spent)
+	c.Ticket.Served()
+	c.Free()
 }
 
 // board notes that c has queued a request, which may be its first since a write.
 func (r *riders) board(c *conn, first bool, now clock.Time) {
 	ride := &c.ride
-	if first {
-		r.schedule(c, now.Add(longestRideWait))
-	}
-	if ride.leaves != 0 { // or else a write is under way, and will take it along
+	if first || ride.leaves != 0 { // or else a write is under way, and will take it along
+		r.schedule(c, now.Add(max(r.patience, longestRideWait)))
 		ride.waiting++
-		ride.pressing = ride.pressing || !r.boarding || max(ride.usualGap, now.Sub(ride.left)/4) >= 2*longestRideWait
+		ride.pressing = ride.pressing || max(ride.usualGap, now.Sub(ride.left)/4) >= 2*r.patience
 	}
-	if !r.boarding {
-		ride.usualGap += (min(now.Sub(ride.left), 16*longestRideWait) - ride.usualGap) / 8
+	if r.patience == 0 {
+		ride.usualGap += (min(now.Sub(ride.left), 4*laterWithin) - ride.usualGap) / 8
 		ride.left = now
 	}
 }
@@ -72,4 +92,13 @@ func (r *riders) depart(leaving []*conn, inCompany bool, now clock.Time) []*conn
 		return ride.leaves == 0
 	})
 	return leaving
+}
+
+// nextDeparture returns how soon a turn must follow, for the requests that are still waiting.
+func (r *riders) nextDeparture(now clock.Time) time.Duration {
+	soonest := laterWithin
+	for _, c := range r.conns {
+		soonest = min(soonest, c.ride.leaves.Sub(now))
+	}
+	return max(soonest, lastRide)
 }

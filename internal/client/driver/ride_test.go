@@ -32,8 +32,8 @@ func (d *Driver) writesAt(now clock.Time) int {
 }
 
 func (d *Driver) queueRelease(c *conn, first bool, now clock.Time) (write bool) {
-	d.riders.boarding = true
-	defer func() { d.riders.boarding = false }()
+	d.riders.patience = longestRideWait
+	defer func() { d.riders.patience = 0 }()
 	return d.queue(c, first, now)
 }
 
@@ -92,12 +92,35 @@ func TestAWaitingReleaseLeavesAlthoughNothingElseHappens(t *testing.T) {
 	_ = node.SetDeadline(time.Now().Add(time.Minute))
 	for range 3 {
 		d.With(func(*holder.Holder, clock.Time) {
-			d.riders.boarding, c.ride.left, now = true, clock.Now(), clock.Now()
+			d.riders.patience, c.ride.left, now = longestRideWait, clock.Now(), clock.Now()
 			c.Send(&wire.Request{Op: wire.Op_RELEASE, Sent: int64(now)})
-			d.riders.boarding = false
+			d.riders.patience = 0
 		})
 		if _, err := link.Read(); err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestAReleaseThatNobodyWaitsForHasMorePatience(t *testing.T) {
+	for name, link := range map[string]struct {
+		gap      time.Duration
+		followed time.Duration // the patience of a request that follows at once, or -1 for none
+		waits    time.Duration
+	}{
+		"alone":                  {laterWithin / 2, -1, laterWithin},
+		"on too thin a link":     {3 * laterWithin, -1, 0},
+		"before a call":          {laterWithin / 2, 0, 0},
+		"before a plain release": {longestRideWait / 2, longestRideWait, longestRideWait},
+	} {
+		d, c, now := withRequestsEvery(link.gap)
+		d.riders.patience = laterWithin
+		if d.riders.board(c, true, now); link.followed >= 0 {
+			d.riders.patience = link.followed
+			d.riders.board(c, false, now)
+		}
+		if early := link.waits > 0 && d.writesAt(now.Add(link.waits-1)) > 0; early || d.writesAt(now.Add(link.waits)) != 1 {
+			t.Errorf("%s: it does not leave after %v; early: %v", name, link.waits, early)
 		}
 	}
 }

@@ -14,13 +14,15 @@ import (
 // That rouses it if the call lasts this long.
 const soundSleep = holder.TickEvery
 
+// A call that has less time than this cannot leave it to ticks.
+const nearDeadline = 4 * soundSleep
+
 // maySleep is false if there is nothing to save, or a deadline would be met late.
 func maySleep(ctx context.Context, timeout time.Duration) bool {
-	const near = 4 * soundSleep
-	if deadline, has := ctx.Deadline(); has && time.Until(deadline) < near {
+	if deadline, has := ctx.Deadline(); has && time.Until(deadline) < nearDeadline {
 		return false
 	}
-	return timeout >= near || timeout <= 0 && ctx.Done() != nil
+	return timeout >= nearDeadline || timeout <= 0 && ctx.Done() != nil
 }
 
 // A sleep is a call's part in that.

@@ -20,12 +20,13 @@ import (
 type Group struct {
 	step    Step
 	epoll   int
-	bell    int      // an epoll of that one, through which the runtime hears of it unless lookouts are watching
+	bell    int      // an epoll of that one, through which the runtime hears of it unless lookouts are watching, or a caller leads
 	file    *os.File // the bell, in the runtime's hands; nil if the system could not provide one
 	running sync.WaitGroup
 	spins   atomic.Bool
 	arrived notify.Signal // from a lookout
 	closed  atomic.Bool
+	lead    lead
 
 	mu      sync.Mutex
 	members map[int32]*member // by file descriptor
@@ -82,12 +83,24 @@ func (g *Group) setBell(op int, events uint32) error {
 	return unix.EpollCtl(g.bell, op, g.epoll, &unix.EpollEvent{Events: events})
 }
 
+func (g *Group) silenceBell() { _ = g.setBell(unix.EPOLL_CTL_MOD, 0) } // a change cannot fail
+
+// restoreBell has it ring for what is unread already too. Linux would not do so while it remembers an earlier ring, so that is cleared first.
+func (g *Group) restoreBell() {
+	var earlier [1]unix.EpollEvent
+	pollNow(g.bell, earlier[:])
+	_ = g.setBell(unix.EPOLL_CTL_MOD, unix.EPOLLIN)
+}
+
 // Close may be called once every Join has returned.
 func (g *Group) Close() {
 	if g.file == nil || g.closed.Swap(true) {
 		return
 	}
 	g.arrived.Send()
+	g.Recall()
+	g.lead.mu.Lock() // for good
+	g.lead.close()
 	_ = g.file.Close()
 	g.running.Wait()
 	if g.spins.Load() {
@@ -138,30 +151,34 @@ func (g *Group) run() {
 
 // readDuring silences the bell meanwhile, or every reply would wake a thread of the runtime's as well.
 func (g *Group) readDuring(w *watch) {
+	if !g.lead.mu.TryLock() {
+		return
+	}
+	defer g.lead.mu.Unlock()
 	if !w.join(g.epoll, g.arrived) {
 		return
 	}
-	_ = g.setBell(unix.EPOLL_CTL_MOD, 0) // a change cannot fail
+	g.lead.close()
+	g.silenceBell()
 	for !g.closed.Load() && !w.ended.Load() {
 		<-g.arrived
 		g.readAll()
 	}
-	_ = g.setBell(unix.EPOLL_CTL_MOD, unix.EPOLLIN)
-	g.readAll() // the bell may not ring for what came before
+	g.restoreBell()
 }
 
 func (g *Group) readAll() {
 	for g.read() {
-		if g.spins.Load() {
-			lookouts.noteRead()
-		}
 	}
 }
 
 func (g *Group) read() (some bool) {
 	g.reading.Lock()
 	defer g.reading.Unlock()
-	return g.readReady()
+	if some = g.readReady(); some && g.spins.Load() {
+		lookouts.noteRead()
+	}
+	return some
 }
 
 // Help handles what has arrived, unless that is being done. In a process that is short of CPU,

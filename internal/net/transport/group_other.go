@@ -22,5 +22,14 @@ func (g *Group) Spin() {}
 // Help does nothing here.
 func (*Group) Help() (more bool) { return false }
 
+// TakeLead reports false here.
+func (*Group) TakeLead() bool { return false }
+
+// Lead is never needed here.
+func (*Group) Lead() {}
+
+// Recall does nothing here.
+func (*Group) Recall() {}
+
 // RoomForGroups returns 0, since nothing spins here.
 func RoomForGroups(int, clock.Time) int { return 0 }

@@ -3,8 +3,6 @@ package transport
 import (
 	"os"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // A parker lets a Poller wait as any goroutine does, in the Go runtime, and not in a system call of its own.
@@ -24,12 +22,10 @@ type parker struct {
 
 // newParker lends a copy of the descriptor to the runtime. It may return nil, which never parks.
 func newParker(p *Poller) *parker {
-	fd, err := unix.FcntlInt(uintptr(p.epoll), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
+	file := lendToRuntime(p.epoll, "poller")
+	if file == nil {
 		return nil
 	}
-	_ = unix.SetNonblock(fd, true) // or the runtime will not watch it, and park says so
-	file := os.NewFile(uintptr(fd), "poller")
 	raw, _ := file.SyscallConn() // it fails only for a nil file
 	k := &parker{file: file, raw: raw}
 	k.ready = func(uintptr) bool {
