@@ -29,7 +29,7 @@ func (n *node) probeOthers(in *placement.Incarnation, service *granting.Service)
 			}
 			burden := service.Burden(member.ID)
 			targets = append(targets, probes.Target{Owner: member.Owner(),
-				Node: health.Node{Addr: member.Addr, Zone: member.Zone, Load: burden.Load(), Owns: owners[member.Addr], Sick: m.Sick.Has(member.Addr)}})
+				Node: health.Node{Addr: member.Addr, Zone: member.Zone, Load: burden.Load(), Crowded: burden.Crowded, Owns: owners[member.Addr], Sick: m.Sick.Has(member.Addr)}})
 			others = append(others, burden.Findings...)
 		}
 		return targets, others

@@ -24,6 +24,7 @@ type clinic struct {
 	badRoute  [2]int          // two nodes between which packets are lost
 	loads     []float64       // by shard
 	coresUsed func(node int) float64
+	crowded   map[int]bool // by node
 	watchers  []*watcher
 
 	moves    int
@@ -81,7 +82,7 @@ type probe struct {
 
 // newClinic has settled by the time that it returns. The first five nodes are the grantors, or three in a smaller cluster.
 func newClinic(seed uint64, nodes, zones int) *clinic {
-	c := &clinic{scene: newScene(nodes), Rand: rand.New(rand.NewPCG(seed, 0)), ailments: map[int]ailment{}, weather: jittery(ms / 5),
+	c := &clinic{scene: newScene(nodes), Rand: rand.New(rand.NewPCG(seed, 0)), ailments: map[int]ailment{}, crowded: map[int]bool{}, weather: jittery(ms / 5),
 		loads: slices.Repeat([]float64{200}, 64), coresUsed: func(int) float64 { return 0.2 }}
 	c.now, c.Shards, c.shards = clock.Time(time.Hour), make([]record.Shard, len(c.loads)), make([]history, len(c.loads))
 	for i := range c.members {
@@ -156,11 +157,11 @@ func (c *clinic) decide() {
 	c.burdens = make([]record.Burden, len(c.members))
 	nodes := make([]health.Node, len(c.members))
 	for i, m := range c.members {
-		c.burdens[i] = record.Burden{Loads: map[uint32]float64{}, Cores: 1, CoresUsed: c.coresUsed(i)}
+		c.burdens[i] = record.Burden{Loads: map[uint32]float64{}, Cores: 1, CoresUsed: c.coresUsed(i), Crowded: c.crowded[i]}
 		for _, shard := range c.Owned(m.ID) {
 			c.burdens[i].Loads[uint32(shard)], c.shards[shard].load = c.loads[shard], c.loads[shard]
 		}
-		nodes[i] = health.Node{Addr: m.Addr, Zone: m.Zone, Load: c.burdens[i].Load(), Owns: len(c.burdens[i].Loads) > 0, Sick: c.Sick.Has(m.Addr)}
+		nodes[i] = health.Node{Addr: m.Addr, Zone: m.Zone, Load: c.burdens[i].Load(), Crowded: c.crowded[i], Owns: len(c.burdens[i].Loads) > 0, Sick: c.Sick.Has(m.Addr)}
 	}
 	var all []record.Finding
 	for _, w := range c.watchers {

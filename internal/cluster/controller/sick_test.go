@@ -165,6 +165,45 @@ func TestABusyNodeThatLosesPacketsIsSick(t *testing.T) {
 	}
 }
 
+// The owner of one hot table is full of packets until it has relays, and it and they stay slower than idle nodes.
+func TestACrowdedNodeIsSickOnlyIfItsLoadCannotExplainIt(t *testing.T) {
+	const hot, relay = 7, 8
+	for name, test := range map[string]struct {
+		others  float64 // the load of two more crowded owners
+		node    int
+		ailment ailment
+		sick    bool
+	}{
+		"it is the only busy owner":        {0, hot, jittery(30 * ms), false},
+		"it is far over its capacity":      {0, hot, delayed(200 * ms), false},
+		"the others have far less":         {5000, hot, jittery(30 * ms), false},
+		"the others do as much, in time":   {15_000, hot, jittery(30 * ms), true},
+		"only its first seconds were slow": {15_000, hot, delayed(0), false},
+		"it loses packets":                 {0, hot, lossy(0.05), true},
+		"it is the only relay":             {0, relay, jittery(30 * ms), false},
+		"it is a relay among quick ones":   {5000, relay, jittery(30 * ms), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClinic(1, 16, 1)
+			for node, load := range map[int]float64{hot: 20_000, relay: 0, 9: test.others, 10: test.others} {
+				for _, shard := range c.Owned(c.members[node].ID) {
+					c.loads[shard] = load / 4
+				}
+				c.crowded[node] = load > 0 || node == relay
+			}
+			c.ailments[hot] = jittery(100 * ms)
+			if c.pass(3 * time.Second); len(c.verdicts) > 0 {
+				t.Fatalf("before it has relays, the verdicts are %v", c.verdicts)
+			}
+			clear(c.ailments)
+			c.ailments[test.node], c.moved = test.ailment, c.now.Add(time.Hour) // no move for load
+			if c.pass(20 * time.Second); len(c.verdicts) > 1 || c.Sick.Has(c.members[test.node].Addr) != test.sick {
+				t.Errorf("the verdicts are %v", c.verdicts)
+			}
+		})
+	}
+}
+
 // Its packets fill the machine, and not the process. So only a move can show that the shard is the cause.
 func TestAShardThatWouldSlowAnyNodeMovesEverMoreSeldom(t *testing.T) {
 	c := newClinic(1, 12, 1)

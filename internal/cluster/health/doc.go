@@ -15,9 +15,11 @@
 //     An observer is sure of a node whose excess is 2 ms, if probes came late throughout the last 4 s (observer.go).
 //  4. A node that stands still for 0.7 s loses its shards anyway. An observer is sure of it the second time.
 //  5. All observers probe the few worst suspects of any of them far more often. So a calm cluster is probed seldom (pace.go).
-//  6. A node is sick once most of the other grantors are sure of it, unless its own work explains that (ward.go).
-//  7. A sick node sheds its duties, if the others can carry them.
-//  8. It is well again after 20 s without a verdict, and twice as long after each relapse. Its capacity then returns gradually.
+//  6. A node is sick once most of the other grantors are sure of it (ward.go).
+//  7. Its own work excuses it: while it has only just become crowded; if its probes queue, and it uses all its cores or no node
+//     that is as crowded does better; and if its busy shard has just made another node slow.
+//  8. A sick node sheds its duties, if the others can carry them.
+//  9. It is well again after 20 s without a verdict, and twice as long after each relapse. Its capacity then returns gradually.
 //
 // For example, a node loses 2% of its packets each way. So 4% of its probes wait 200 ms for TCP to repeat them, and its peers' never do.
 // Its excess is 4% of 128 ms, the highest step that those probes pass, which is 5 ms.

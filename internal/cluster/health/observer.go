@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/cluster/balance"
 	"rowlock/internal/cluster/record"
 )
 
@@ -35,11 +36,20 @@ const (
 
 // A Node is what an Observer is told of another.
 type Node struct {
-	Addr string
-	Zone string
-	Load float64 // calls a second
-	Owns bool
-	Sick bool
+	Addr    string
+	Zone    string
+	Load    float64 // calls a second
+	Crowded bool    // as in record.Burden
+	Owns    bool
+	Sick    bool
+}
+
+// work puts the relays, which have no calls of their own, beside each other and among the busy nodes.
+func (n Node) work() float64 {
+	if n.Crowded {
+		return n.Load + balance.Busy
+	}
+	return n.Load
 }
 
 // An Observer is one grantor's opinion of the other nodes. The zero Observer is ready to use.
@@ -130,7 +140,7 @@ func (o *Observer) follow(nodes []Node, now clock.Time) {
 		o.nodes = append(o.nodes, n)
 	}
 	maps.DeleteFunc(o.known, func(_ string, n *observed) bool { return now.Sub(n.listed) > longestWait })
-	slices.SortStableFunc(o.nodes, func(a, b *observed) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Load, b.Load)) })
+	slices.SortStableFunc(o.nodes, func(a, b *observed) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.work(), b.work())) })
 }
 
 func (n *observed) sumWindow(now clock.Time) {
@@ -164,7 +174,7 @@ func (o *Observer) reviewZone(zone []*observed, everywhere [steps]float64, now c
 			usual[step] = max(usual[step], min(everywhere[step], rare))
 		}
 		if f := n.compare(usual); !f.Sure && n.stallsAlone(peers, now) {
-			findings = append(findings, record.Finding{Addr: n.Addr, Sure: true, Excess: f.Excess, By: stallFrom})
+			findings = append(findings, record.Finding{Addr: n.Addr, Sure: true, Excess: f.Excess, By: stallFrom, Lost: true})
 		} else if f.Excess >= suspectExcess {
 			findings = append(findings, f)
 		}
@@ -210,6 +220,7 @@ func (n *observed) compare(usual [steps]float64) (found record.Finding) {
 		f.Excess = time.Duration(float64(f.By) * beyond)
 		isChance := beyond*float64(n.recent.probes) < byChance
 		f.Sure = f.Excess >= sickExcess && !isChance && n.lateIn[step] >= lasting
+		f.Lost = step == steps-1 && n.recent.share(step-2) < min(2*f.Share, 0.5)
 		if f.Sure || !found.Sure && f.Excess > found.Excess {
 			found = f
 		}

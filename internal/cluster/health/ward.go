@@ -20,6 +20,8 @@ const (
 	// aftermath is how long a node's probes may still show a lateness that ended when its shards left.
 	aftermath = 2 * window
 
+	// settling is the time for a crowded owner to get relays and work off its pile, and for that to leave the window.
+	settling = 2 * window
 	// flatOut is the share of its cores from which a process has none to spare.
 	flatOut = 0.75
 	// At most one node in so many sheds its duties.
@@ -37,7 +39,11 @@ type Member struct {
 type Ward struct {
 	patients map[string]*patient // by address
 	flights  map[uint32]flight   // by shard
+	crowds   map[string]crowd    // by address
 }
+
+// A crowd is a time in which a node was record.Burden.Crowded, with no break as long as the window.
+type crowd struct{ began, seen clock.Time }
 
 type patient struct {
 	addr    string
@@ -62,7 +68,7 @@ func (f flight) excuses(addr string, now clock.Time) bool {
 // Review returns who is sick now. It is given those that the map has, which an earlier controller may have written, and how many grantors there are.
 func (w *Ward) Review(sick record.Sick, members []Member, grantors int, now clock.Time) record.Sick {
 	if w.patients == nil {
-		w.patients, w.flights = map[string]*patient{}, map[uint32]flight{}
+		w.patients, w.flights, w.crowds = map[string]*patient{}, map[uint32]flight{}, map[string]crowd{}
 	}
 	sick = slices.Clone(sick)
 	for _, s := range sick {
@@ -70,10 +76,11 @@ func (w *Ward) Review(sick record.Sick, members []Member, grantors int, now cloc
 			w.admit(s.Addr, now)
 		}
 	}
+	w.noteCrowds(members, now)
 	sure := sureFindings(members)
 	for _, m := range members {
 		f, found := verdict(m, sure[m.Addr], grantors)
-		if found && !sick.Has(m.Addr) && !w.isOnlyBusy(m, f, now) {
+		if found && !sick.Has(m.Addr) && !w.isOnlyBusy(m, f, hasEquals(m, members, sure), now) {
 			w.noteFlights(w.admit(m.Addr, now), m.Loads, now)
 			sick = append(sick, record.SickNode{Name: m.Name, Addr: m.Addr, Seen: describe(f)})
 		}
@@ -117,7 +124,7 @@ func sureFindings(members []Member) map[string][]record.Finding {
 	return sure
 }
 
-// verdict is the first half of rule 6. It returns the middle one of the findings.
+// verdict is rule 6. It returns the middle one of the findings.
 func verdict(m Member, sure []record.Finding, grantors int) (middle record.Finding, found bool) {
 	if m.Grantor {
 		grantors--
@@ -129,16 +136,38 @@ func verdict(m Member, sure []record.Finding, grantors int) (middle record.Findi
 	return sure[len(sure)/2], true
 }
 
-// isOnlyBusy is the second half. A process that has no core to spare answers late, but not by as much as a lost packet costs.
-func (w *Ward) isOnlyBusy(m Member, f record.Finding, now clock.Time) bool {
+func (w *Ward) noteCrowds(members []Member, now clock.Time) {
+	maps.DeleteFunc(w.crowds, func(_ string, c crowd) bool { return now.Sub(c.seen) > window })
+	for _, m := range members {
+		if m.Crowded {
+			w.crowds[m.Addr] = crowd{cmp.Or(w.crowds[m.Addr].began, now), now}
+		}
+	}
+}
+
+// hasEquals reports whether two other nodes show that a machine can be crowded, with half of m's calls or more, and yet answer in time.
+func hasEquals(m Member, members []Member, sure map[string][]record.Finding) bool {
+	equals := 0
+	for _, other := range members {
+		if other.Crowded && len(sure[other.Addr]) == 0 && other.Load() >= m.Load()/2 {
+			equals++
+		}
+	}
+	return equals >= 2
+}
+
+// isOnlyBusy is rule 7. To move the shard of a crowded owner would take its relays away, and crowd the next owner.
+func (w *Ward) isOnlyBusy(m Member, f record.Finding, hasEquals bool, now clock.Time) bool {
 	var excused float64
 	for shard, load := range m.Loads {
 		if w.flights[shard].excuses(m.Addr, now) {
 			excused += load
 		}
 	}
-	isFlatOut := m.Cores > 0 && m.CoresUsed >= flatOut*m.Cores
-	return isFlatOut && f.By < firstStep<<(steps-1) || excused > m.Load()/2
+	crowd, isCrowded := w.crowds[m.Addr]
+	isSettling := isCrowded && now.Sub(crowd.began) < settling
+	mayQueue := m.Cores > 0 && m.CoresUsed >= flatOut*m.Cores || isCrowded && !hasEquals
+	return isSettling || mayQueue && !f.Lost || excused > m.Load()/2
 }
 
 func (w *Ward) noteFlights(from *patient, loads map[uint32]float64, now clock.Time) {
@@ -160,7 +189,7 @@ func describe(f record.Finding) string {
 	return fmt.Sprintf("%.0f%% of its answers came %v late or more, and %.0f%% of other nodes'", 100*f.Share, f.By, 100*f.Usual)
 }
 
-// decideShedding is rule 7. Those that shed already come first, and go on however busy the others become, or shards would go to and fro.
+// decideShedding is rule 8. Those that shed already come first, and go on however busy the others become, or shards would go to and fro.
 func decideShedding(sick record.Sick, members []Member) {
 	takers := slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Draining || m.Capacity == 0 })
 	most, spread := len(takers)/shedOneIn, widest(takers)
@@ -195,7 +224,7 @@ func widest(members []Member) (d record.Distance) {
 	return d
 }
 
-// Recovered is rule 8. It returns the share of its capacity that a node counts with, which is above 0.
+// Recovered is rule 9. It returns the share of its capacity that a node counts with, which is above 0.
 // One that has kept its shards counts in full, or it would lose them now.
 func (w *Ward) Recovered(addr string, now clock.Time) float64 {
 	if p := w.patients[addr]; p != nil && p.well != 0 && p.emptied {

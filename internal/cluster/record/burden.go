@@ -6,6 +6,7 @@ import "time"
 type Burden struct {
 	Loads            map[uint32]float64 // calls a second, by shard
 	Cores, CoresUsed float64            // that its process may use, and has used in the last second
+	Crowded          bool               // it is full of packets, has relays, or is one
 	Findings         []Finding          // only a grantor has any
 }
 
@@ -24,4 +25,5 @@ type Finding struct {
 	Excess       time.Duration // by which suspects are ranked
 	By           time.Duration
 	Share, Usual float64 // of its probes that were late by so much, and of its peers'
+	Lost         bool    // the late probes were lost, or met a stall: a queue would have delayed the others too
 }

@@ -150,7 +150,7 @@ func (r *rig) config(running *sync.WaitGroup) Config {
 	}
 	return Config{
 		Server: r.owner, Crowded: func() bool { return true }, Requests: func() int64 { return int64(clock.Now()) },
-		Links: &r.links, Log: slog.New(slog.DiscardHandler),
+		Tell: func(bool) {}, Links: &r.links, Log: slog.New(slog.DiscardHandler),
 		Spares: func(context.Context) ([]record.Owner, error) { return list, nil },
 		Dial: func(ctx context.Context, to record.Owner, ticket uint64) (*transport.Conn, error) {
 			if !r.mayDial.Load() {
