@@ -220,7 +220,7 @@ That is with marks, closures, packed holdings and the pauses after timeouts. Of 
 | --- | --- |
 | 15, such as 820004044 | A cycle stood for over 2 s. |
 | 820005550 | No owner knows of a holder's wait. Seed 7580 at 3bc3c9fe says the same, beside a full standby. |
-| 820029070 | The oldest call at a key was passed too often. So it is in seed 4264. |
+| 820029070 | The oldest call at a key was passed too often. So it is in seed 4264. Both were [a fault of the oracle](../phases.md#how-it-is-checked). |
 
 Sweeps on the way there found five bugs that are fixed: [a rising limit](a-rising-limit-was-passed.md) and the false refusal that its first fix caused, [a `LockAvailable` that started over](a-truncated-lockavailable-looked-complete.md),
 [an unanswered `Prepare` that came back](../marks.md), and a victim's timer that outlived its lock table. Seed 700304407 above was the first of them.

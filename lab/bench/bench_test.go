@@ -57,6 +57,7 @@ func TestWorkloadsOnACluster(t *testing.T) {
 		{"large-step --case release --scale 0.05", map[string][2]bench.Number{"aborted": {0, 0}, "large_request_us": {1, 15e6}}},
 		{"fee --rate 100 --fees 100 --fee-call with --deadline 14s", map[string][2]bench.Number{"fee_failed": {0, 0}, "day_failed": {0, 0}}},
 		{"sale --rate 100 --fees 400 --rush 200ms --items 2 --patience 20ms --by-deadline --own-clients", map[string][2]bench.Number{"fee_failed": {0, 0}}},
+		{"account --rate 100 --credits 300 --debits 30 --reads 20 --fee-call by-class", map[string][2]bench.Number{"failed": {0, 0}, "debit_p99_us": {1, 10e6}, "day_account_p99_us": {1, 10e6}}},
 		{"merchants --rate 100 --fee-callers 20 --merchants 10 --deadline 14s", map[string][2]bench.Number{"fee_failed": {0, 0}}},
 		{"jobs --callers 4", map[string][2]bench.Number{"bystander_p50_us": {1, 15e6}}},
 		{"bulk --rows 100000 --call-size 10", map[string][2]bench.Number{"entries_retained": {500, 502}}},

@@ -61,6 +61,7 @@ func (r *Result) Figures() []Figure {
 			r.troubleFigures(&fs)
 		}
 		r.feeFigures(&fs)
+		r.accountFigures(&fs)
 		r.yieldFigures(&fs)
 		r.settlementFigures(&fs)
 		r.deadlockFigures(&fs)
@@ -72,7 +73,7 @@ func (r *Result) Figures() []Figure {
 			prefix = "no_waiters_"
 		}
 		for _, name := range []string{"bystander_p50_us", "bystander_p99_us", "bystander_p999_us", "worst_second_p99_us", "failed", "server_cpu_per_txn_us", "client_cpu_per_txn_us",
-			"during_p50_us", "during_p99_us", "during_server_cores", "during_client_cores", "fees_per_s"} {
+			"during_p50_us", "during_p99_us", "during_server_cores", "during_client_cores", "fees_per_s", "account_p99_us"} {
 			if value, ok := r.Day.Figure(name); ok {
 				fs.add(prefix+name, float64(value))
 			}
@@ -95,7 +96,7 @@ func (r *Result) Figure(name string) (Number, bool) {
 // shortTxns sums f over the short transactions.
 func (r *Result) shortTxns(f func(*Tally) int64) float64 {
 	return float64(f(r.tally(workload.Bystander)) + f(r.tally(workload.WantedRow)) + f(r.tally(workload.WantedGap)) + f(r.tally(workload.Waiter)) +
-		f(r.tally(workload.KeyCheck)) + f(r.tally(workload.Fee)))
+		f(r.tally(workload.KeyCheck)) + f(r.tally(workload.Fee)) + f(r.tally(workload.Credit)) + f(r.tally(workload.Debit)) + f(r.tally(workload.Read)))
 }
 
 func begun(t *Tally) int64 { return t.Acquire.Count() }

@@ -25,9 +25,12 @@ type HotKey struct {
 	Deadline   time.Duration `json:"deadline_ns,omitempty"`
 	Candidates int           `json:"candidates,omitempty"`
 	workload.Sale
+	workload.Account
 }
 
 var payments = workload.Short{Rate: 2500, Tables: 1, MinTables: 1, MaxTables: 1, KeySkew: 0.6, Hold: 2 * time.Millisecond}
+
+var unevenPayments = workload.Short{Rate: 2500, Tables: 1, MinTables: 1, MaxTables: 1, KeySkew: 0.6, Hold: 2 * time.Millisecond, HoldJitter: 3 * time.Millisecond}
 
 var hotKeyPresets = []preset{
 	{"fee", "Payments that lock rows of their own and then one account, at three times what it carries, then the same at half of that",
@@ -41,6 +44,11 @@ var hotKeyPresets = []preset{
 			sale := workload.Sale{Items: 12, Rush: 1200 * time.Millisecond, Patience: 300 * time.Millisecond, Shops: 1000}
 			paymentDefaults(HotKey{Fees: 12_500, OwnRows: true, Deadline: 12 * time.Second, Sale: sale})(c)
 			c.Rate, c.Keys, c.Duration = 10_000, 8, 5*time.Second
+		}},
+	{"account", "One account with 5,000 credits, 100 checked debits and 50 reads a second, then the same with credits alone",
+		"account_p99_us", unevenPayments, func(c *Config) {
+			paymentDefaults(HotKey{OwnRows: true, Deadline: 10 * time.Second, Account: workload.Account{Credits: 5000, Debits: 100, Reads: 50}})(c)
+			c.Keys = 3
 		}},
 	{"pile", "Skewed traffic that piles up behind a settlement of exact keys, scattered among its own", "pile_gone_s", workload.Skewed(3000),
 		func(c *Config) {
@@ -68,7 +76,10 @@ func (c *Config) hotKeyFlags(f *pflag.FlagSet) {
 		return
 	}
 	f.Float64Var(&c.Fees, "fees", c.Fees, "payments a second that lock the fee account; --rate is those that do not")
-	f.IntVar(&c.FeeCallers, "fee-callers", c.FeeCallers, "instead, a closed loop of this many in each generator")
+	f.Float64Var(&c.Credits, "credits", c.Credits, "payments a second that lock it in mode Increment")
+	f.Float64Var(&c.Debits, "debits", c.Debits, "likewise in NoKeyUpdate")
+	f.Float64Var(&c.Reads, "reads", c.Reads, "likewise in Shared")
+	f.IntVar(&c.FeeCallers, "fee-callers", c.FeeCallers, "instead of --fees, a closed loop of this many in each generator")
 	f.StringVar(&c.FeeCall, "fee-call", c.FeeCall, fmt.Sprint("when they lock it, beside their rows: one of ", workload.FeeCalls))
 	f.IntVar(&c.FeeTable, "fee-table", 0, "its table; the rows are in table 0")
 	f.IntVar(&c.Merchants, "merchants", c.Merchants, "a payment's rows are one of this many merchants; with 0 they are daytime rows")
@@ -91,7 +102,7 @@ func (c Config) validateHotKey() error {
 	case !c.hasPayments():
 	case !slices.Contains(workload.FeeCalls, workload.FeeCall(c.FeeCall)):
 		return fmt.Errorf("--fee-call must be one of %v", workload.FeeCalls)
-	case c.Fees < 0 || min(c.FeeCallers, c.FeeTable, c.Merchants) < 0 || c.Deadline <= 0 || c.Tables != 1:
+	case min(c.Fees, c.Credits, c.Debits, c.Reads) < 0 || min(c.FeeCallers, c.FeeTable, c.Merchants) < 0 || c.Deadline <= 0 || c.Tables != 1:
 		return errors.New("payments take a positive --deadline, --tables 1, and no negative rate or count")
 	case c.Items < 0 || c.Items > workload.MostItems || c.ItemSkew < 0 || c.ItemSkew >= 1 || min(c.Rush, c.Patience) < 0:
 		return fmt.Errorf("--items may be up to %d, --item-skew must be below 1, and neither they nor times can be negative", workload.MostItems)
@@ -106,7 +117,7 @@ func (c Config) hotKeyTraffic() workload.Workload {
 	switch short := c.short(); {
 	case c.hasPayments():
 		return workload.Payments{Short: short, Fees: c.Fees, FeeCallers: c.FeeCallers, FeeCall: workload.FeeCall(c.FeeCall),
-			FeeTable: c.FeeTable, Merchants: c.Merchants, OwnRows: c.OwnRows, Deadline: c.Deadline, Sale: c.Sale}
+			FeeTable: c.FeeTable, Merchants: c.Merchants, OwnRows: c.OwnRows, Deadline: c.Deadline, Sale: c.Sale, Account: c.Account}
 	case c.Candidates > 0:
 		return workload.Jobs{Table: short.Table(0), Workers: c.Callers, Candidates: c.Candidates, Batch: cmp.Or(c.Keys, 1), Hold: c.Hold}
 	}
@@ -114,14 +125,30 @@ func (c Config) hotKeyTraffic() workload.Workload {
 }
 
 // calm offers the fee account half of what it carries. A closed loop keeps just enough callers to show what that is.
-// A rush is left out.
+// A rush is left out, and so are debits and reads.
 func (h HotKey) calm(hold time.Duration) HotKey {
+	h.Debits, h.Reads = 0, 0
 	if h.Rush > 0 {
 		h.Fees, h.FeeCallers = 0, 0
 	}
 	const handOver = 500 * time.Microsecond
 	h.Fees, h.FeeCallers = min(h.Fees, 0.5/(hold+handOver).Seconds()), min(h.FeeCallers, 8)
 	return h
+}
+
+// accountFigures are the times from when a payment was due until it had all its locks. The headline is the worst p99.
+func (r *Result) accountFigures(fs *figures) {
+	worst := 0.0
+	for _, class := range []workload.Class{workload.Credit, workload.Debit, workload.Read} {
+		if t := r.tally(class); begun(t) > 0 {
+			fs.add(string(class)+"_p50_us", t.Acquire.Micros(0.5))
+			fs.add(string(class)+"_p99_us", t.Acquire.Micros(0.99))
+			worst = max(worst, t.Acquire.Micros(0.99))
+		}
+	}
+	if worst > 0 {
+		fs.add("account_p99_us", worst)
+	}
 }
 
 func (r *Result) feeFigures(fs *figures) {

@@ -18,7 +18,7 @@ const (
 )
 
 // judgePasses requires that a call for one key was passed at most maxPasses times for itself and for each that was ahead
-// of it. A call for more keys may leave some unreserved, and then the clients cannot tell who passed it.
+// of it. A phase counts once. A call for more keys may leave some unreserved, and then the clients cannot tell who passed it.
 func (c *Checker) judgePasses(k *call, end clock.Time) {
 	m := k.member(0)
 	if m == nil || m.crowd == nil || len(k.ask.Keys) > 1 || k.entries > k.table.Budget || m.crowd.grants-m.grants <= 1 {
@@ -40,16 +40,33 @@ func (c *Checker) judgePasses(k *call, end clock.Time) {
 	}
 	ahead, passes, shard := 0, 0, c.shardOf(k.table.id, k.ask.Keys[0])
 	var last *claim
+	var open phases
 	for o := range k.blockers {
 		if o.asked <= queued {
 			ahead++
 		} else if o.held() && !k.letsPass(o) && o.answer.At.Latest < end && (!k.granted() || o.fenceAt(shard) < k.fenceAt(shard)) {
-			passes, last = passes+1, o
+			if last = o; !open.takeIn(o) {
+				passes++
+			}
 		}
 	}
 	if passes > maxPasses*(ahead+1) {
 		c.violate(Passing, fmt.Sprintf("a call with %d ahead of it was passed %d times", ahead, passes), k.ask, last.ask, last.answer, k.answer)
 	}
+}
+
+// phases has, for each sharing mode, when its latest phase had certainly closed. All the calls of a phase are asked before any is granted.
+type phases [keyspace.NumModes]clock.Time
+
+// takeIn is given granted claims in the order of their asking. It reports whether o may be in the same phase as an earlier one.
+func (p *phases) takeIn(o *claim) (joins bool) {
+	closed := &p[o.mode.Index()]
+	if joins = !o.mode.Writes() && o.asked <= *closed; joins {
+		*closed = min(*closed, o.answer.At.Latest)
+	} else {
+		*closed = o.answer.At.Latest
+	}
+	return joins
 }
 
 // letsPass reports whether k may have waited for a range that o passes straight through, and so reserved nothing against o.

@@ -100,7 +100,7 @@ func parse(t *testing.T, script string) (events []*history.Event) {
 			continue
 		}
 		if words[2] == "pass" {
-			events = append(events, passers(at, int(number(t, words[3])))...)
+			events = append(events, passers(at, int(number(t, words[3])), words[len(words)-1])...)
 			continue
 		}
 		if words[2] == "flood" {
@@ -291,11 +291,18 @@ func flood(from time.Duration, table keyspace.Table, every, each time.Duration) 
 }
 
 // passers is n transactions that take key 5 in turn, 2 ms apart. Their fences count from 100.
-func passers(from time.Duration, n int) (events []*history.Event) {
+func passers(from time.Duration, n int, how string) (events []*history.Event) {
 	for i := range n {
 		at, id := from+time.Duration(2*i)*time.Millisecond, history.TxnID{Seq: uint64(1000 + i)}
+		asked, mode := at, keyspace.Exclusive
+		switch how {
+		case "increments":
+			mode = keyspace.Increment
+		case "in-a-phase": // they are all asked before the first is granted
+			asked, mode = from, keyspace.Increment
+		}
 		events = append(events,
-			&history.Event{Kind: history.Ask, At: instant(at), Txn: id, Mode: keyspace.Exclusive, Keys: []keyspace.Key{keyspace.Int(5)}},
+			&history.Event{Kind: history.Ask, At: instant(asked), Txn: id, Mode: mode, Keys: []keyspace.Key{keyspace.Int(5)}},
 			&history.Event{Kind: history.Answer, At: instant(at), Txn: id, Fence: int64(100 + i)},
 			&history.Event{Kind: history.Release, At: instant(at + time.Millisecond), Txn: id},
 			&history.Event{Kind: history.Released, At: instant(at + time.Millisecond), Txn: id})

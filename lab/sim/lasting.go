@@ -12,11 +12,12 @@ import (
 
 // What is lasting does not pass by itself, so the work must get done in spite of it.
 type lasting struct {
-	roundTrip time.Duration // of a route that turns slow, and stays so until the work is done
-	deaths    int           // of connections, without a word
-	scans     bool          // short ranges follow one another at several places of a table, until the work is done
-	crowd     int           // so many transactions of two statements are at work, until the work is done
-	hotKey    bool          // their second statements all want one key
+	roundTrip time.Duration   // of a route that turns slow, and stays so until the work is done
+	deaths    int             // of connections, without a word
+	scans     bool            // short ranges follow one another at several places of a table, until the work is done
+	crowd     int             // so many transactions of two statements are at work, until the work is done
+	hotKey    bool            // their second statements all want one key
+	hotModes  []keyspace.Mode // in these, to draw from, and otherwise exclusively
 }
 
 func (p *profile) addLasting(random *rand.Rand) {
@@ -63,6 +64,15 @@ func (p *profile) addCrowd(random *rand.Rand) {
 	}
 }
 
+// addAccount has a crowd want one key in several modes, so that it is served in phases.
+func (p *profile) addAccount(random *rand.Rand) {
+	const k, s, i, n, x = keyspace.KeyShare, keyspace.Shared, keyspace.Increment, keyspace.NoKeyUpdate, keyspace.Exclusive
+	if p.roundTrip == 0 {
+		p.crowd, p.hotKey = 6+random.IntN(15), true
+		p.hotModes = oneOf(random, [][]keyspace.Mode{{i, i, i, i, n, s}, {i, s}, {k, k, k, k, x}, {s, s, n}, {k, s, i, n, x}}...)
+	}
+}
+
 // twoStatements locks one key and then another, each for a moment, and begins again.
 func (r *run) twoStatements(c *world.Client) {
 	if !r.atWork() || r.closing[c] {
@@ -76,7 +86,7 @@ func (r *run) twoStatements(c *world.Client) {
 	t.scans = true
 	statement := func(then func()) {
 		table := r.Rand.IntN(len(r.tables))
-		r.lockOne(t, table, oneOf(r.Rand, r.tables[table].keys...), func(error) { then() })
+		r.lockOne(t, table, keyspace.Exclusive, oneOf(r.Rand, r.tables[table].keys...), func(error) { then() })
 	}
 	end := func() { r.release(t, func() { c.After(0, func() { r.twoStatements(c) }) }) }
 	statement(func() { statement(end) })

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/net/wire"
 )
@@ -20,6 +21,7 @@ type passing struct {
 
 // countPasses follows a step of an owner, and counts the later calls that it has granted the key of an earlier one.
 func (r *run) countPasses(v *view, before *sight) {
+	r.notePlaces(v, before)
 	for _, w := range v.waits {
 		if !w.mustReserve() {
 			continue
@@ -29,9 +31,11 @@ func (r *run) countPasses(v *view, before *sight) {
 			p = &passing{seen: r.Now}
 			r.passed[w.ask] = p
 		}
-		passes := func(l record) bool { return r.passes(l, w, p.seen, before.records) }
+		passes := func(l record) bool {
+			return r.passes(l, w, p.seen, before.records) && !r.hasPlaceBefore(l, w, v, before)
+		}
 		for _, h := range v.holds {
-			if h.table != w.table || !slices.ContainsFunc(h.records, passes) || !slices.Contains(before.waits, w) || !before.isOldest(w) {
+			if h.table != w.table || !slices.ContainsFunc(h.records, passes) || !slices.Contains(before.waits, w) || !r.isOldest(w, before) {
 				continue
 			}
 			r.counts.Passed++
@@ -47,9 +51,9 @@ func (w wait) mustReserve() bool {
 	return w.manner == wire.Manner_WAIT && !w.outside && !w.inTail && w.need.all.len() == 1 && !w.spans && w.Deadline == 0
 }
 
-func (s *sight) isOldest(w wait) bool {
+func (r *run) isOldest(w wait, s *sight) bool {
 	return !slices.ContainsFunc(s.waits, func(o wait) bool {
-		return o.ask != w.ask && o.table == w.table && o.need.all&w.need.all != 0 && o.rank <= w.rank
+		return o.ask != w.ask && o.table == w.table && o.need.all&w.need.all != 0 && r.places[o.ask].earliest <= w.dated
 	})
 }
 
@@ -64,5 +68,67 @@ func (r *run) passes(l record, w wait, seen time.Duration, before []record) bool
 	}
 	c := l.txn.callOf(l.number)
 	endsCycle := c.reordered || r.views[w.shard].node.Reordering // rule 13.3
-	return c.began > seen && !l.txn.keepsPlace && !endsCycle && !slices.ContainsFunc(before, letsThrough)
+	// An owner knows a call's age only by its client's clock (rule 4.2).
+	later := c.began-seen > r.Now-c.began-clock.Discount(r.Now-c.began)
+	return later && !l.txn.keepsPlace && !endsCycle && !slices.ContainsFunc(before, letsThrough)
+}
+
+// A place is how early rule 4.2 lets a call stand. It is worked out from the calls' own ages, and not from the order that their owner has chosen.
+type place struct {
+	opening  clock.Time // if it opens a phase
+	earliest clock.Time // or joins one. A place that is only borrowed is not lent on, so each phase must close
+}
+
+// notePlaces is for the calls that have just come, or are still outside.
+func (r *run) notePlaces(v *view, before *sight) {
+	for _, w := range v.waits {
+		p, known := r.places[w.ask]
+		if known && !slices.ContainsFunc(before.waits, func(o wait) bool { return o.ask == w.ask && o.outside }) {
+			continue
+		}
+		if !known {
+			p = place{w.dated, w.dated}
+		}
+		r.places[w.ask] = r.lowerPlace(p, w.call, w.table, w.need, v, before)
+	}
+	for _, w := range v.waits {
+		if p := r.places[w.ask]; p.earliest < w.dated && !slices.ContainsFunc(before.waits, func(o wait) bool { return o.ask == w.ask }) {
+			r.counts.Phased++
+		}
+	}
+}
+
+// lowerPlace takes in the calls that wait for the keys which c wants to share.
+func (r *run) lowerPlace(p place, c *call, table int, need claim, v *view, before *sight) place {
+	need = need.without(need.written)
+	for _, o := range slices.Concat(before.waits, v.waits) {
+		if o.txn == c.txn || o.table != table || o.manner != wire.Manner_WAIT || o.outside {
+			continue
+		}
+		if o.need.written&need.all != 0 {
+			p.opening = min(p.opening, o.dated.Add(wire.LongAfter))
+		}
+		if theirs := o.need.without(o.need.written); theirs.sharesModeWith(need) {
+			p.earliest = min(p.earliest, cmp.Or(r.places[o.ask].opening, o.dated))
+		}
+	}
+	p.earliest = min(p.earliest, p.opening)
+	return p
+}
+
+// sharesModeWith reports whether two claims without written keys have a key in the same mode. Two modes on one key count for both.
+func (c claim) sharesModeWith(o claim) bool {
+	onlyChecked := func(c claim) keySet { return c.all &^ c.shared &^ c.incremented }
+	return c.shared&o.shared|c.incremented&o.incremented|onlyChecked(c)&onlyChecked(o) != 0
+}
+
+// hasPlaceBefore reports whether l has been granted in a phase that may stand before w.
+func (r *run) hasPlaceBefore(l record, w wait, v *view, before *sight) bool {
+	c, p := l.txn.callOf(l.number), place{w.dated, w.dated}
+	for _, o := range before.waits {
+		if o.call == c && o.table == l.table && o.manner == wire.Manner_WAIT && !o.outside {
+			return r.places[o.ask].earliest < w.dated
+		}
+	}
+	return r.lowerPlace(p, c, l.table, c.claimIn(l.table), v, before).earliest < w.dated
 }

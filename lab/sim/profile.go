@@ -84,6 +84,10 @@ func newProfile(seed uint64, random *rand.Rand) profile {
 	if random.IntN(8) == 0 {
 		p.addCrowd(random)
 	}
+	phases := rand.New(rand.NewPCG(seed, 4))
+	if p.cluster.Bounds.Lead = oneOf[uint8](phases, 0, 1, 2, 3); phases.IntN(25) == 0 {
+		p.addAccount(phases)
+	}
 	for i := range p.tables {
 		p.tables[i].divide(p.cluster.Shards)
 	}

@@ -121,6 +121,7 @@ type run struct {
 	version int         // counts changes to the views
 
 	passed   map[*ask]*passing
+	places   map[*ask]place
 	victims  map[string]*txn // by the calls of their cycles
 	verdicts []verdict       // whose locks are still there
 	killing  *txn            // in the present step
@@ -139,7 +140,7 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	r := &run{
 		seed: seed, profile: newProfile(seed, random),
 		closing: map[*world.Client]bool{}, mayCoarsen: map[lockID]*call{}, greeted: map[*world.Client]time.Duration{},
-		toldLeft: map[*world.Client]uint64{}, passed: map[*ask]*passing{}, victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
+		toldLeft: map[*world.Client]uint64{}, passed: map[*ask]*passing{}, places: map[*ask]place{}, victims: map[string]*txn{}, suspected: map[suspicion]*suspect{},
 	}
 	switch seed / firstRichSeed {
 	case 0:

@@ -57,7 +57,7 @@ type wait struct {
 	retreats int
 	outside  bool
 	inTail   bool
-	rank     clock.Time // when its owner takes it to have begun
+	dated    clock.Time // when its owner takes it to have begun, whatever phase it is in
 	ahead    *ask       // only to time the cycles that a queue's order makes
 }
 
@@ -263,7 +263,7 @@ func (s *sight) add(l record) {
 func (r *run) readWait(t *txn, w *locktable.Wait) wait {
 	a := t.asks[w.ID]
 	a.reordered = a.reordered || w.Passes()
-	found, tb := wait{ask: a, retreats: w.Retreats(), outside: w.Queuing().Outside, inTail: w.InTail(), rank: w.Began}, &r.tables[a.table]
+	found, tb := wait{ask: a, retreats: w.Retreats(), outside: w.Queuing().Outside, inTail: w.InTail(), dated: w.Began}, &r.tables[a.table]
 	if ahead := w.Ahead(); ahead != nil {
 		found.ahead = r.txn(ahead.Branch.ID.Seq).asks[ahead.ID]
 	}

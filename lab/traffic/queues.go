@@ -35,13 +35,17 @@ func (p plot) begin(client int, o history.Options) *history.Txn {
 }
 
 func (p plot) lock(txn *history.Txn, nthTable int, nthKeys ...int64) error {
+	return p.lockIn(keyspace.Exclusive, txn, nthTable, nthKeys...)
+}
+
+func (p plot) lockIn(mode keyspace.Mode, txn *history.Txn, nthTable int, nthKeys ...int64) error {
 	var keys []keyspace.Key
 	for _, nth := range nthKeys {
 		keys = append(keys, keyspace.Int(math.MinInt64/2+nth))
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, 10*time.Second)
 	defer cancel()
-	_, err := txn.Lock(ctx, p.table+keyspace.Table(nthTable), keyspace.Exclusive, keys)
+	_, err := txn.Lock(ctx, p.table+keyspace.Table(nthTable), mode, keys)
 	return err
 }
 
@@ -115,6 +119,30 @@ func (p plot) overtake() {
 	all.Wait()
 }
 
+// account has callers want one key in several modes, most of them in one that they share, so that it is served in phases.
+// Some hold a row of their own by then, and some take it afterwards.
+func (p plot) account(r *rand.Rand) {
+	const rounds = 10
+	stream := []keyspace.Mode{keyspace.Increment, keyspace.Shared, keyspace.KeyShare}[r.IntN(3)]
+	var all sync.WaitGroup
+	for i := range 4 + r.IntN(20) {
+		mode, rowFirst, options := stream, r.IntN(2) == 0, history.Options{Yield: r.IntN(2) == 0}
+		if i < 2 || r.IntN(5) == 0 {
+			mode = keyspace.Modes[r.IntN(keyspace.NumModes)]
+		}
+		all.Go(func() {
+			for range rounds {
+				txn := p.begin(i, options)
+				if (!rowFirst || p.lock(txn, 1, int64(i)) == nil) && p.lockIn(mode, txn, 0, 1) == nil && (rowFirst || p.lock(txn, 1, int64(i)) == nil) {
+					time.Sleep(2 * ms)
+				}
+				_ = txn.Release(p.ctx)
+			}
+		})
+	}
+	all.Wait()
+}
+
 // PlantQueues puts each rule of queues and of yielding to the test once. Its clients must be Recorders.
 func PlantQueues(ctx context.Context, env *workload.Env) {
 	var all sync.WaitGroup
@@ -144,6 +172,7 @@ func (queues) Run(ctx context.Context, env *workload.Env) {
 		p := newPlot(ctx, env)
 		if lane == 0 {
 			p.overtake()
+			newPlot(ctx, env).account(r)
 			workload.Sleep(ctx, time.Second)
 			return
 		}

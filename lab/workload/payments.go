@@ -26,7 +26,24 @@ type Payments struct {
 	OwnRows    bool // nobody else wants the rows of those that pay a fee
 	Deadline   time.Duration
 	Sale
+	Account
 }
+
+// An Account is the rates of the payments that credit, debit and read the fee account, each a second and in an open loop.
+type Account struct {
+	Credits float64 `json:"credits,omitempty"`
+	Debits  float64 `json:"debits,omitempty"`
+	Reads   float64 `json:"reads,omitempty"`
+}
+
+// The classes of an Account.
+const (
+	Credit Class = "credit"
+	Debit  Class = "debit"
+	Read   Class = "read"
+)
+
+var accountModes = map[Class]keyspace.Mode{Fee: keyspace.Exclusive, Credit: keyspace.Increment, Debit: keyspace.NoKeyUpdate, Read: keyspace.Shared}
 
 // A Sale makes buyers of those that pay a fee, and items of the fee accounts.
 type Sale struct {
@@ -47,11 +64,12 @@ const (
 	AfterRows  FeeCall = "after"
 	BeforeRows FeeCall = "before"
 	EitherWay  FeeCall = "either"
-	WithRows   FeeCall = "with" // in the same call, and so in the same table
+	ByClass    FeeCall = "by-class" // credits come to it last, and the others first
+	WithRows   FeeCall = "with"     // in the same call, and so in the same table
 )
 
 // FeeCalls lists every FeeCall.
-var FeeCalls = []FeeCall{AfterRows, BeforeRows, EitherWay, WithRows}
+var FeeCalls = []FeeCall{AfterRows, BeforeRows, EitherWay, ByClass, WithRows}
 
 // MostItems is how many keys are kept for fee accounts, from feeAccount down.
 const MostItems = 10_000
@@ -72,8 +90,8 @@ func (p Payments) Run(ctx context.Context, env *Env) {
 			if p.Merchants > 0 {
 				calls[0] = call{calls[0].table, keyspace.Exclusive, []keyspace.Key{keyspace.Int(merchants.draw(r))}}
 			}
-			if class == Fee {
-				calls = p.withFee(r, calls[0], items)
+			if class != Bystander {
+				calls = p.withFee(r, class, calls[0], items)
 			}
 			if p.Shops > 0 {
 				shop := call{p.Table(p.FeeTable + 1), keyspace.Shared, []keyspace.Key{keyspace.Int(r.Int64N(p.Shops))}}
@@ -84,9 +102,11 @@ func (p Payments) Run(ctx context.Context, env *Env) {
 			p.pay(ctx, g, shortTxn{Outcome{Class: class, Due: due, Begun: clock.Now()}, n, calls, nil})
 		}
 	}
-	var bystanders sync.WaitGroup
-	defer bystanders.Wait()
-	bystanders.Go(func() { env.openLoop(ctx, Bystander, p.Rate, pay(Bystander)) })
+	var others sync.WaitGroup
+	defer others.Wait()
+	for class, rate := range map[Class]float64{Bystander: p.Rate, Credit: p.Credits, Debit: p.Debits, Read: p.Reads} {
+		others.Go(func() { env.openLoop(ctx, class, rate, pay(class)) })
+	}
 	fees := *env
 	if p.Rush > 0 {
 		fees.End = min(env.End, env.Start.Add(p.Rush))
@@ -98,20 +118,20 @@ func (p Payments) Run(ctx context.Context, env *Env) {
 	}
 }
 
-func (p Payments) withFee(r *rand.Rand, rows call, items zipf) []call {
+func (p Payments) withFee(r *rand.Rand, class Class, rows call, items zipf) []call {
 	for i := 0; p.OwnRows && i < len(rows.keys); i++ {
 		rows.keys[i] = keyspace.Int(DaytimeKeys + r.Int64N(feeAccount-MostItems-DaytimeKeys))
 	}
 	rows.mode, rows.keys = keyspace.Exclusive, sortedSet(rows.keys)
-	fee := call{p.Table(p.FeeTable), keyspace.Exclusive, []keyspace.Key{FeeAccount}}
+	fee := call{p.Table(p.FeeTable), accountModes[class], []keyspace.Key{FeeAccount}}
 	if p.Items > 1 {
 		fee.keys[0] = keyspace.Int(feeAccount - items.draw(r))
 	}
 	switch {
 	case p.FeeCall == WithRows:
-		rows.keys = append(rows.keys, fee.keys...)
+		rows.mode, rows.keys = fee.mode, append(rows.keys, fee.keys...)
 		return []call{rows}
-	case p.FeeCall == BeforeRows, p.FeeCall == EitherWay && r.IntN(2) == 0:
+	case p.FeeCall == BeforeRows, p.FeeCall == EitherWay && r.IntN(2) == 0, p.FeeCall == ByClass && class != Credit:
 		return []call{fee, rows}
 	}
 	return []call{rows, fee}
@@ -136,7 +156,7 @@ func (p Payments) clientOf(env *Env, t *shortTxn) Client {
 	switch {
 	case !p.OwnClients:
 		return env.client(t.number)
-	case t.Class == Fee:
+	case t.Class != Bystander:
 		return env.client(half + t.number%half)
 	}
 	return env.client(t.number % half)

@@ -69,7 +69,7 @@ func (x *index) meet(c *held.Claim, q *search, visit visitor) bool {
 func (q *search) begin(c *held.Claim) {
 	q.classes, q.began, q.skipping = q.roles&against(c.Mode), math.MaxInt64, false
 	if q.before != nil {
-		q.began = q.before.Began
+		q.began = q.before.rank
 	}
 }
 

@@ -114,7 +114,7 @@ func (s *Shard) addEntries(w *Wait, c *held.Claim, asSpan bool) {
 
 func (s *Shard) newEntry(w *Wait, kind entryKind, k keyspace.Key, c *held.Claim) entry {
 	priority := uint32(keyspace.Mix(s.nextSerial() ^ s.config.Held.Seed))
-	return entry{key: k, began: w.Began, wait: w, claim: c, priority: priority, kind: kind}
+	return entry{key: k, began: w.rank, wait: w, claim: c, priority: priority, kind: kind}
 }
 
 // unindex takes w out of its table's index.

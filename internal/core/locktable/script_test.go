@@ -27,7 +27,7 @@ import (
 //	A savepoint         A rollback 0        A unlock 0 5 7 (back to savepoint 0)     A release       A doom
 //	A holds (elsewhere) A has-parts (elsewhere)                    A is running|blocked|blocked_deep|yielding|stuck|stuck_deep [CALL]
 //	A why 2             show                edges                  notices (print Config.Queuing from now on)
-//	limits 3 6 [gaps]   sharded [2]         table 2                bounds PASSES PERMITS FEW [FRONT] (first)
+//	limits 3 6 [gaps]   sharded [2]         table 2                bounds PASSES PERMITS FEW [FRONT [LEAD]] (first)
 //	after MS            tick (of the gates' clock)                 move
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
@@ -94,7 +94,7 @@ func actorOf(b *Branch) *actor { return b.Data.(*actor) }
 func (s *script) printf(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n", args...) }
 
 func (s *script) run(c command) {
-	switch n := append(c.numbers, 0); c.words[0] {
+	switch n := append(c.numbers, 0, 0); c.words[0] {
 	case "limits":
 		s.limits = held.Limits{Budget: n[0], ExactLimit: n[1], KeepGaps: c.says("gaps")}
 	case "sharded":
@@ -102,7 +102,7 @@ func (s *script) run(c command) {
 	case "table":
 		s.table = keyspace.Table(n[0])
 	case "bounds":
-		s.config.Bounds = Bounds{Passes: uint8(n[0]), Permits: n[1], Few: n[2], Front: n[3]}
+		s.config.Bounds = Bounds{Passes: uint8(n[0]), Permits: n[1], Few: n[2], Front: n[3], Lead: uint8(n[4])}
 		s.Shard = NewShard(s.config)
 	case "notices":
 		s.config.Queuing = func(w *Wait) { s.printf("%s%d is told:%s", w.Branch.Label, w.Call, describeQueuing(w)) }

@@ -53,7 +53,7 @@ func (w *Wait) dueKeys(o *obstacle) keyMask {
 		return allKeys
 	case o.cause.long():
 		return stop
-	case w.goesFirst(w.need) || !w.meetsCrowd():
+	case w.standing == holder || w.overdue() || !w.meetsCrowd():
 		return allKeys
 	default:
 		return w.indexed | stop

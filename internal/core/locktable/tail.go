@@ -133,7 +133,7 @@ func (s *Shard) takeTurn(w *Wait, o *obstacle) (inTail bool) {
 		s.setLong(q, long)
 	}
 	w.late = q.front >= shortFront && q.comesTooLate(w, s.now)
-	if q.front > 0 && !w.overdue() && (w.late || q.hasOlder(w) || s.frontIsFull(q) && q.latest != nil && w.Began >= q.latest.Began) {
+	if q.front > 0 && !w.overdue() && (w.late || q.hasOlder(w) || s.frontIsFull(q, w) && q.latest != nil && w.rank >= q.latest.rank) {
 		heap.Push(&q.tail, w)
 		return true
 	}
@@ -171,8 +171,13 @@ func (q *keyQueue) isLongFor(w *Wait, now clock.Time) bool {
 }
 
 // frontIsFull leaves room, once there is a tail, for those who have been called back.
-func (s *Shard) frontIsFull(q *keyQueue) bool {
-	return q.front >= s.config.Bounds.Front || q.long && q.front >= shortFront && q.behind() == 0
+// A phase of holders has a wider front. Often only a reservation stops them, and a tail hides a cycle through that for wire.LongAfter.
+func (s *Shard) frontIsFull(q *keyQueue, w *Wait) bool {
+	most := s.config.Bounds.Front
+	if w.phased && q.followsWriters() {
+		most *= most
+	}
+	return q.front >= most || q.long && q.front >= shortFront && q.behind() == 0
 }
 
 // standInTail takes the place of the rest of park.
@@ -214,14 +219,14 @@ func (s *Shard) leaveQueue(w *Wait) {
 	}
 	switch w.queue = nil; {
 	case w.Manner == wire.Manner_AWAIT:
-		heap.Remove(&q.away, w.turn-1)
+		heap.Remove(&q.away, int(w.turn-1))
 	case w.turn > 0:
-		heap.Remove(&q.tail, w.turn-1)
+		heap.Remove(&q.tail, int(w.turn-1))
 	default:
 		if q.front--; q.latest == w {
 			q.latest = nil
 		}
-		s.moveUp(q)
+		s.moveUp(q, w)
 	}
 	q.long = q.long && (q.behind() > 0 || q.front > shortFront)
 	if s.watchAway(q); q.front+len(q.away) == 0 {
@@ -231,7 +236,12 @@ func (s *Shard) leaveQueue(w *Wait) {
 
 // moveUp fills a place at the front. One that is called back takes a while to come, and the key must not stand idle meanwhile.
 // So a later call fills an empty front, and its grant calls back one more, until enough are on their way.
-func (s *Shard) moveUp(q *keyQueue) {
+//
+// A member of a phase hands its place to the next member, even if calls of a later rank fill the front.
+func (s *Shard) moveUp(q *keyQueue, left *Wait) {
+	if len(q.tail) > 0 && q.tail[0].opener != nil && q.tail[0].rank <= left.rank {
+		s.bringToFront(q)
+	}
 	for calledBack := false; q.front < shortFront && (!calledBack || q.front == 0); {
 		next, away := q.next(&q.tail, s.now), q.next(&q.away, s.now)
 		switch {
@@ -240,13 +250,16 @@ func (s *Shard) moveUp(q *keyQueue) {
 			away.queue, away.place, q.sent, calledBack = nil, leaving, s.now, true
 			s.wake(away)
 		case next != nil:
-			heap.Pop(&q.tail)
-			q.front, q.latest = q.front+1, next
-			s.wake(next)
+			s.bringToFront(q)
 		default:
 			return
 		}
 	}
+}
+
+func (s *Shard) bringToFront(q *keyQueue) {
+	q.front, q.latest = q.front+1, heap.Pop(&q.tail).(*Wait)
+	s.wake(q.latest)
 }
 
 // watchAway has the clock call back those who are away, while no grant will.

@@ -64,12 +64,12 @@ func (t turns) Less(i, j int) bool { return t[i].turnBefore(t[j]) }
 
 func (t turns) Swap(i, j int) {
 	t[i], t[j] = t[j], t[i]
-	t[i].turn, t[j].turn = i+1, j+1
+	t[i].turn, t[j].turn = int32(i+1), int32(j+1)
 }
 
 func (t *turns) Push(w any) {
 	*t = append(*t, w.(*Wait))
-	w.(*Wait).turn = len(*t)
+	w.(*Wait).turn = int32(len(*t))
 }
 
 func (t *turns) Pop() any {
