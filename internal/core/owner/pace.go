@@ -22,6 +22,8 @@ const (
 	usualLateness, mostLateness = wire.Tick / 8, wire.Tick // beyond that it is a stall
 	pacePerLateness             = 10
 	leastPace, mostPace         = wire.Tick / 2, 2 * wire.Tick // clients keep it by their ticks
+
+	crowdedPeriods = 3 // a stall, however long, makes packets late in two at most
 )
 
 // A pacer is a node's.
@@ -31,6 +33,7 @@ type pacer struct {
 	period        atomic.Int64 // the clock.Time when that began
 	lateness      atomic.Int64 // a moving average over the periods
 	pace          atomic.Int64
+	latePeriods   atomic.Int64 // the latest in a row whose packets were late
 }
 
 // note takes in one packet of a thin link.
@@ -42,13 +45,18 @@ func (p *pacer) note(late time.Duration, now clock.Time) {
 	if periods < 1 || !p.period.CompareAndSwap(began, int64(now)) {
 		return
 	}
-	var lateness int64
+	var lateness, latePeriods int64
 	if packets, sum := p.packets.Swap(0), p.late.Swap(0); periods < 10 {
-		if lateness = p.lateness.Load() * 7 / 8; p.links.Load() >= manyLinks && sum >= leastQueue*int64(now.Sub(clock.Time(began))) {
-			lateness += sum / max(packets, 1) / 8
+		mean, many := sum/max(packets, 1), p.links.Load() >= manyLinks
+		if lateness = p.lateness.Load() * 7 / 8; many && sum >= leastQueue*int64(now.Sub(clock.Time(began))) {
+			lateness += mean / 8
+		}
+		if many && mean > int64(2*usualLateness) {
+			latePeriods = p.latePeriods.Load() + 1
 		}
 	}
 	p.lateness.Store(lateness)
+	p.latePeriods.Store(latePeriods)
 	pace := min(pacePerLateness*(time.Duration(lateness)-usualLateness), mostPace)
 	if pace < leastPace {
 		pace = 0
@@ -64,8 +72,10 @@ func (o *Owner) Lateness(now clock.Time) time.Duration {
 	return time.Duration(o.pacer.lateness.Load())
 }
 
-// Crowded reports whether the node is full of packets just now.
-func (o *Owner) Crowded(now clock.Time) bool { return o.pacer.pace.Load() > 0 && o.Lateness(now) > 0 }
+// Crowded reports whether the node is full of packets just now, and has been for longer than the trace of a stall.
+func (o *Owner) Crowded(now clock.Time) bool {
+	return o.pacer.latePeriods.Load() >= crowdedPeriods && o.Lateness(now) > 0
+}
 
 // Invite asks the client of ss to reach this node through a relay.
 func (o *Owner) Invite(ss *Session, relay string, ticket uint64) {

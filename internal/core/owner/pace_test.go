@@ -17,7 +17,8 @@ func TestOnlyManyLateLinksArePaced(t *testing.T) {
 		"a few busy links":  {4, ms / 4, 12 * ms, 0},
 		"an unsteady route": {200, 5 * ms, 12 * ms, 0},
 	} {
-		var p pacer
+		var o Owner
+		p := &o.pacer
 		p.links.Store(c.links)
 		now := clock.Time(time.Hour)
 		paceAfter := func(length, late time.Duration) time.Duration {
@@ -28,6 +29,14 @@ func TestOnlyManyLateLinksArePaced(t *testing.T) {
 		}
 		if got := paceAfter(pacePeriod, time.Second); got != 0 {
 			t.Errorf("%s: one stall has set a pace of %v", name, got)
+		}
+		for range 10 {
+			if paceAfter(pacePeriod/2, 0); o.Crowded(now) {
+				t.Errorf("%s: one stall has made it crowded", name)
+			}
+		}
+		if paceAfter((crowdedPeriods+1)*pacePeriod, c.late); o.Crowded(now) != (c.want > 0) {
+			t.Errorf("%s: crowded is %t", name, o.Crowded(now))
 		}
 		if got := paceAfter(2*time.Second, c.late); got != c.want {
 			t.Errorf("%s: the pace is %v, want %v", name, got, c.want)

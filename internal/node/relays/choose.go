@@ -20,6 +20,7 @@ const lightShare = 0.35
 
 // Choose is rule 1 for an owner with the given load. It returns the nodes in the order in which to try them.
 func Choose(neighbours []Neighbour, load float64) (chosen []record.Owner) {
+	load = max(load, leastRate/2) // its last report can be from before the crowd, and a call takes two requests
 	var owners []Neighbour
 	for _, i := range rand.Perm(len(neighbours)) {
 		if n := neighbours[i]; !n.Owns {

@@ -16,6 +16,9 @@ func TestOwnersRelayOnlyForOneThreeTimesAsBusyThatLacksSpareNodes(t *testing.T) 
 	if got := Choose(owners, 6000); len(got) > 0 {
 		t.Errorf("though most have half of its load, it chose %v", got)
 	}
+	if got := Choose([]Neighbour{{idle, true, 0}}, 0); !slices.Equal(got, []record.Owner{idle}) {
+		t.Errorf("before the owner's first report of a load, it chose %v", got)
+	}
 	spares := slices.Repeat([]Neighbour{{Owner: spare}}, mostTrunks)
 	if got := Choose(append(owners, spares...), 10_000); !slices.Equal(got, slices.Repeat([]record.Owner{spare}, mostTrunks)) {
 		t.Errorf("with enough spare nodes, it chose %v", got)

@@ -9,7 +9,7 @@
 //
 // # Rules
 //
-//  1. An owner that has been crowded for half a second opens trunks to eight spare nodes. Those own no shard, grant no lease and are neither draining nor sick.
+//  1. An owner that is crowded opens trunks to eight spare nodes. Those own no shard, grant no lease and are neither draining nor sick.
 //     They are in its zone, so that another zone's loss breaks none of its links, and on other machines.
 //     If there are too few, it also uses owners that have a third of its load or less, if most do, and are not crowded themselves.
 //  2. It invites its clients to move there. A client connects to the relay before it gives up its link, so one that cannot reach it loses nothing.

@@ -19,17 +19,15 @@ func TestAnOwnerHasTrunksFromALastingCrowdUntilItsLoadIsLow(t *testing.T) {
 		want    int
 	}{
 		{"a load that it carries", time.Minute, false, 100 * many, 0},
-		{"a stall", lookEvery, true, many, 0},
-		{"its end", lookEvery, false, many, 0},
 		{"a few late packets", time.Minute, true, leastRate / 2, 0},
-		{"a crowd", crowdedFor, true, many, mostTrunks},
+		{"a crowd", lookEvery, true, many, mostTrunks},
 		{"its pile", 10 * time.Second, false, 5 * many, mostTrunks},
 		{"the same load through relays", time.Hour, false, many, mostTrunks},
 		{"a gap in the load", 10 * time.Second, false, 0, mostTrunks},
 		{"its return", time.Minute, false, many, mostTrunks},
 		{"a little less load", time.Hour, false, many * 2 / 3, mostTrunks},
 		{"far less", time.Minute, false, many / 4, 0},
-		{"another crowd", crowdedFor, true, many, mostTrunks},
+		{"another crowd", lookEvery, true, many, mostTrunks},
 		{"its end at once", time.Minute, false, 0, 0},
 	} {
 		var trunks int
