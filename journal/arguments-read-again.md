@@ -82,6 +82,6 @@ Those of pgfence, of a single node and of limits in the simulated world [have be
 
 Another model read the last changes to tests and checkers, and ran nothing. It found the narrower oracle stricter, and the rule by which a recovery waits for a holder safe. Three things are still to be mended:
 
-- **`TestPreparedLocksGoToNoRival` was made weaker** in 79bfa58c, after it had failed 2 of 24 runs. One run prepared nothing, and one broke deadlocks late on starved cores. Its kinds now run in turn, and a run that prepared nothing is repeated up to three times. A broken promise still fails at once. It should wait for a `Prepare` to return before its first fault, and have no loop.
+- **`TestPreparedLocksGoToNoRival` was made weaker** in 79bfa58c, after it had failed 2 of 24 runs. One run prepared nothing, and one broke deadlocks late on starved cores. Its kinds now run in turn, and a run that prepared nothing is repeated up to three times. A broken promise still fails at once. It should wait for a `Prepare` to return before its first fault, and have no loop. Since 4be081d1 it does; its kinds still run in turn.
 - Three tests of long steps in `internal/core/held/large_test.go` now pack their keys. So they no longer bound a large holding that is not packed, as one is behind a waiting call.
 - `TestFullMemoryRefusesTheLargestFirst` runs only with packing off.

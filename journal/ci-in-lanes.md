@@ -62,3 +62,9 @@ The script also gained checks: the README's own command, and linters for the fil
 
 At f9e8262d, seven tests with real leases failed on a host that was short of CPU. That host took 14% from eight busy cores, and 32% from all 32. So the simulations held up the other lanes, though they shared no core.
 They now run first, and the floods and faults run last. `clusters -race` runs by itself, since two of its tests failed beside the other lanes. Every lane has at least the cores that it had. Four of the seven failures were also traced to bugs, which are fixed.
+
+## The disk
+
+A run at ba6fb30a filled its disk, and 30 tests failed for want of space. From cold caches that run writes 9 GB of builds, 1.4 GB of modules and up to 3 GB of the tests' own files.
+Over half of the builds are the linters' and the planted bugs', which no later lane uses. A whole run now has a cache of its own, and empties it after the first group. It also leaves out debug information, which is 22% of a build.
+Each step prints the free space. The same cold run showed that the TPC-C test failed unless go-tpc's modules had been downloaded before.
