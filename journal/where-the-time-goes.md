@@ -52,3 +52,8 @@ So the typical bystander takes 2.5 times the network's least, and 1.6 times what
 
 Machines spend five to eight times as long on sending as on computing, and a request waits for the core behind the tunnel. So fewer packets are the only gain that is left for the typical bystander, and at most 1.6 times.
 The tail can fall by 2.5 times, if slow machines give up their shards and a hot key is held for fewer round trips.
+
+## The next questions for separate machines
+
+1. What does the table say once sick nodes give up their shards? Is any healthy node taken for sick among 200, and how soon is one found that loses 5% of its packets, or is 30 ms late?
+2. How often does the quick lease suspect falsely there, also under loss and jitter, and what do its heartbeats cost?
