@@ -35,11 +35,15 @@ func (r runner) inProcesses(ctx context.Context) (*Result, error) {
 	if r.StartAt.IsZero() {
 		r.StartAt = time.Now().Add(r.Warmup + time.Second + time.Duration(r.Processes)*20*time.Millisecond)
 	}
+	willLose, err := r.shardsToBeLost()
+	if err != nil {
+		return nil, err
+	}
 	results, errs := make([]*Result, r.Processes), make([]error, r.Processes)
 	var children sync.WaitGroup
 	for i := 1; i < r.Processes; i++ {
 		c := r.Config
-		c.Generator += i
+		c.Generator, c.WillLose = c.Generator+i, willLose
 		children.Go(func() { results[i], errs[i] = startChild(ctx, c) })
 	}
 	merged, err := r.generate(ctx)
@@ -49,11 +53,22 @@ func (r runner) inProcesses(ctx context.Context) (*Result, error) {
 	}
 	merged.forgetUnsaved()
 	for _, result := range results[1:] {
+		result.Config.WillLose = r.WillLose
 		if err := merged.Merge(result); err != nil {
 			return nil, err
 		}
 	}
 	return merged, nil
+}
+
+// shardsToBeLost is for the children, which must know which of their transactions need none of those.
+func (r runner) shardsToBeLost() ([]int, error) {
+	if failsOwner := r.Fault == killOwner || r.Fault == pauseOwner; !failsOwner || r.sys.Cluster == nil || r.Generator > 0 {
+		return r.WillLose, nil
+	}
+	d := disturbance{runner: r, obstacle: r.Config.obstacle()}
+	victim, _, err := d.pickVictim()
+	return d.lossOf(victim, r.sys.Cluster.status).shards, err
 }
 
 // forgetUnsaved makes r what it would be if it had been saved and loaded.
