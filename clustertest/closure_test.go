@@ -125,19 +125,10 @@ func TestClosureOutlivesAPowerCutUnderAnotherName(t *testing.T) {
 	cluster := localtest.Start(t, local.Config{Shards: 2})
 	c := dial(t, cluster)
 	before := closeCluster(t, c)
-	cutPower(t, cluster)
+	cutPower(t, cluster, nil)
 	after := closeCluster(t, c)
 	wantErr(t, c.ReopenCluster(soon(t), before), rowlock.ErrAborted)
 	wantErr(t, c.ReopenCluster(soon(t), after), nil)
-}
-
-// cutPower kills every node, and starts them all again.
-func cutPower(t testing.TB, cluster *local.Cluster) {
-	t.Helper()
-	wantErr(t, cluster.KillAll(), nil)
-	for i := range cluster.Nodes() {
-		wantErr(t, cluster.StartNode(i), nil)
-	}
 }
 
 func TestClosingNeedsAnAdmin(t *testing.T) {

@@ -163,7 +163,7 @@ func TestPreparedLocksOutliveTheIncarnationsOfTheirHolders(t *testing.T) {
 	}
 }
 
-func TestAShardWhoseHoldersHaveBothRestartedWaitsForAnOperator(t *testing.T) {
+func TestAShardWhoseHoldersHaveBothLostTheirLogsWaitsForAnOperator(t *testing.T) {
 	suite.Long(t)
 	cluster := localtest.Start(t, local.Config{Nodes: 5, Coordinators: 3})
 	prepareEverywhere(t, cluster)
@@ -171,6 +171,7 @@ func TestAShardWhoseHoldersHaveBothRestartedWaitsForAnOperator(t *testing.T) {
 	holders := loseHolders(t, cluster, 3, syscall.SIGKILL)
 	for _, node := range holders {
 		<-cluster.Ended(node)
+		loseLog(t, cluster, node)
 		wantErr(t, cluster.StartNode(node), nil)
 	}
 	var status api.Status
@@ -186,7 +187,7 @@ func TestAShardWhoseHoldersHaveBothRestartedWaitsForAnOperator(t *testing.T) {
 }
 
 // A node with all the shards is its own only holder. Only a stop without prepared locks clears its marks.
-func TestAnOnlyNodeRestartsOpenIfItStoppedWithoutPreparedLocks(t *testing.T) {
+func TestAnOnlyNodeRestartsOpenWithoutItsLogIfItStoppedWithoutPreparedLocks(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		releases bool
@@ -206,6 +207,7 @@ func TestAnOnlyNodeRestartsOpenIfItStoppedWithoutPreparedLocks(t *testing.T) {
 			c.Close()
 			wantErr(t, cluster.Signal(0, test.signal), nil)
 			<-cluster.Ended(0)
+			loseLog(t, cluster, 0)
 			wantErr(t, cluster.StartNode(0), nil)
 			var status api.Status
 			eventually(t, "the node is back", func() bool {
@@ -235,6 +237,7 @@ func TestNodesStoppedInTurnRestartOpenWithoutPreparedLocks(t *testing.T) {
 	for node := range 3 {
 		wantErr(t, cluster.Signal(node, syscall.SIGTERM), nil)
 		<-cluster.Ended(node)
+		loseLog(t, cluster, node)
 	}
 	for node := range 3 {
 		wantErr(t, cluster.StartNode(node), nil)

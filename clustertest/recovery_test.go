@@ -52,7 +52,7 @@ func rival(t testing.TB, c *rowlock.Client, table rowlock.Table) <-chan error {
 	return ended
 }
 
-func TestRecoveriesAtOnceKeepRivalsOutAfterAPowerCut(t *testing.T) {
+func TestRecoveriesAtOnceKeepRivalsOutAfterAllLogsAreLost(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	for name, config := range map[string]func(*testing.T) local.Config{
@@ -70,7 +70,7 @@ func TestRecoveriesAtOnceKeepRivalsOutAfterAPowerCut(t *testing.T) {
 				prepare(t, c, fmt.Sprint("xid ", i), i, undecided+i+1)
 				rivals = append(rivals, rival(t, c, i))
 			}
-			cutPower(t, cluster)
+			cutPower(t, cluster, func(i int) { loseLog(t, cluster, i) })
 			var starts errgroup.Group
 			for range 20 {
 				starts.Go(func() error {
@@ -191,6 +191,7 @@ func restartHolders(t *testing.T, cluster *local.Cluster, holders []int) {
 	}
 	for _, node := range holders {
 		<-cluster.Ended(node)
+		loseLog(t, cluster, node)
 		wantErr(t, cluster.StartNode(node), nil)
 	}
 	awaitLost(t, cluster, holders)

@@ -103,7 +103,7 @@ func TestRestoreStartsClosedWhenTold(t *testing.T) {
 	o.run("lock 7 1\n", "granted", "shell")
 }
 
-func TestUpAfterAKillSaysWhatToTypeOnlyIfItHadPrepared(t *testing.T) {
+func TestUpAfterAKillSaysWhatToTypeOnlyIfItHasLostPreparedLocks(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	if runtime.GOOS != "linux" {
@@ -144,6 +144,15 @@ func TestUpAfterAKillSaysWhatToTypeOnlyIfItHadPrepared(t *testing.T) {
 	}
 	o.run("lock 7 1\nprepare xid\n", "prepared", "shell")
 	kill()
+	o, printed, kill = start()
+	if o.run("attach xid\n", "attached", "shell"); strings.Contains(printed, "reopen") {
+		t.Errorf("a cluster that has its logs says %s", printed)
+	}
+	kill()
+	logs, _ := filepath.Glob(filepath.Join(dir, "*", "prepared.db"))
+	for _, log := range logs {
+		os.Remove(log)
+	}
 	o, printed, _ = start()
 	typeAdvice(t, printed)
 	o.run("lock 7 1\n", "granted", "shell")

@@ -71,7 +71,10 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends. 
 	// --scratch keeps a full start from waiting for a folder that a restart empties. It is off because each further keeper is one more
 	// folder that a second cluster would need. Turn it on where --dir does not last, as with an emptyDir. There is no gain to measure
 	// (journal/keepers.md).
-	f.BoolVar(&cfg.Scratch, "scratch", false, "its folder may not outlive a restart, so never make it a keeper")
+	f.BoolVar(&cfg.Scratch, "scratch", false, "its folder may not outlive a restart, so never make it a keeper; its shards' prepared locks may then not outlive a power cut")
+	// --closed is off because it costs a recovery of the databases. Turn it on for one start, after putting back an old copy of the folder
+	// of a node that has no other to compare with. There is no gain to measure (journal/the-log-of-prepared-locks.md).
+	f.BoolVar(&cfg.Closed, "closed", false, "its folder is an old copy: discard its prepared locks, and close the cluster until the databases have recovered")
 	f.StringVar(&cfg.Place.Zone, "zone", "", "the `name` of its zone: shards, their standbys and coordinators are spread over zones")
 	f.StringVar(&cfg.Place.Machine, "machine", "", "the `name` of its machine, whose nodes count as one place (default: the host of its advertised address)")
 	f.Float64Var(&cfg.Capacity, "capacity", 1, "its weight when shards are placed, such as its number of cores; with 0 it owns none")

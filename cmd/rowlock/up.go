@@ -23,7 +23,7 @@ func init() {
 		Short: "Run a cluster of node processes on this machine",
 		Long: `Start node processes on free loopback ports, restart any that ends, and stop them all on SIGINT or SIGTERM.
 Once every shard serves, DIR/cluster.json lists them. A folder that was used before resumes its cluster.
-If that may have lost prepared locks, it waits for their recovery, and says what to type.`,
+Prepared transactions come back with it. If their folders have lost some, it waits for their recovery, and says what to type.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := positive(cmd, "nodes", "zones", "shards", "budget", "exact-limit"); err != nil {

@@ -12,7 +12,7 @@ import (
 	"rowlock/lab/local"
 )
 
-func TestASingleNodeThatWasKilledWithPreparedLocksSaysWhatToType(t *testing.T) {
+func TestASingleNodeSaysWhatToTypeOnlyIfItHasLostPreparedLocks(t *testing.T) {
 	t.Parallel()
 	c := cluster{TB: t}
 	p := c.newProcess()
@@ -29,10 +29,24 @@ func TestASingleNodeThatWasKilledWithPreparedLocksSaysWhatToType(t *testing.T) {
 	txn, _ := c.hold(c.dialSeeds(p.addr), 1)
 	c.must(txn.Prepare(t.Context(), "xid"))
 	p.kill()
-	p.run("--single")
+	if p.run("--single").awaitReady(1); advises() {
+		t.Error("a node that has its log asks for a recovery")
+	}
+	_, err := c.dialSeeds(p.addr).Attach(t.Context(), "xid")
+	c.must(err)
+	p.kill()
+	p.run("--single", "--closed")
 	c.eventually("the node says what to type", advises)
 	client := c.dialSeeds(p.addr)
-	c.must(client.Recover(t.Context(), func(context.Context) error { return nil }))
+	if _, err := client.Begin().TryLock(t.Context(), 2, rowlock.Exclusive, rowlock.Int(1)); !errors.Is(err, rowlock.ErrUnavailable) {
+		t.Errorf("before the recovery, a call ends with %v", err)
+	}
+	c.must(client.Recover(t.Context(), func(ctx context.Context) error {
+		if _, err := client.Attach(ctx, "xid"); !errors.Is(err, rowlock.ErrNotFound) {
+			t.Errorf("Attach says %v", err)
+		}
+		return nil
+	}))
 	p.awaitReady(1)
 }
 

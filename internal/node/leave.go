@@ -101,11 +101,11 @@ func (n *node) clearMarks(ctx context.Context, none struct{}) (struct{}, error) 
 	return none, nil
 }
 
-// othersAreInUse reports whether a node that is staying has a client or a transaction.
+// othersAreInUse reports whether a node that is staying has a client, or a transaction that is not prepared.
 func (n *node) othersAreInUse(ctx context.Context) bool {
 	return slices.ContainsFunc(n.newInspector().Status(ctx).Nodes, func(other api.NodeStatus) bool {
 		isStaying := other.Addr != n.self.Addr && !other.Draining
-		return isStaying && other.Stats != nil && other.Stats.Clients+other.Stats.Txns > 0
+		return isStaying && other.Stats != nil && other.Stats.Clients+other.Stats.Txns > other.Stats.Prepared
 	})
 }
 

@@ -54,4 +54,5 @@ func (n *node) serveStreams(w http.ResponseWriter, r *http.Request) {
 
 // The lock server outlives an incarnation, and has a shard only once there has been one.
 func (n *node) stir(shard int)                      { n.agent.Load().Stir(shard) }
+func (n *node) logBatch(batch *wire.Changes)        { n.agent.Load().LogBatch(batch) }
 func (n *node) send(to string, batch *wire.Changes) { n.agent.Load().Send(to, batch) }

@@ -88,6 +88,7 @@ func (n *node) routes(inspector *inspect.Inspector, closer *closing.Closer) *htt
 	mux.Handle("POST /v1/hello", accept(n.greeter.Hello))
 	mux.Handle("POST /v1/plan", acceptUpTo(maxPeerRequest, commands.Take))
 	mux.Handle("POST /v1/node/offer", accept(n.considerOffer))
+	mux.Handle("POST /v1/node/holdings", acceptUpTo(maxPeerRequest, n.getHoldings))
 	mux.Handle("POST /v1/node/spares", accept(n.findSpares))
 	mux.HandleFunc("POST /v1/node/streams", n.serveStreams)
 	mux.HandleFunc("POST /v1/node/trunk", n.serveTrunk)

@@ -48,7 +48,7 @@ func (n *node) stats() api.Stats {
 		s.Memory, s.PeakMemory, s.Txns, s.Waiters, s.Clients = from.Memory, from.PeakMemory, from.Txns, from.Waiters, from.Clients
 		s.Calls, s.Waits, s.GapWaits, s.Deadlocks = from.Calls, from.Waits, from.GapWaits, from.Deadlocks
 		s.Probes, s.Refused, s.Reaped = from.Probes, from.Refused, from.Reaped
-		s.Sealed = from.Sealed
+		s.Prepared = from.Prepared
 		s.Outside, s.Yields, s.RequestTimes = from.Outside, from.Yields, a.Server.RequestTimes()
 		s.ClientsRefusing, s.ClientsBehind = from.ClientOverload.Refusing, from.ClientOverload.IsBehind
 		jams := a.Server.Jams()
@@ -62,6 +62,9 @@ func (n *node) stats() api.Stats {
 		}
 	}
 	s.CPUSeconds = cpuSeconds()
+	if err := n.logFailure.Load(); err != nil {
+		s.LogFailure = (*err).Error()
+	}
 	if self, err := procfs.Self(); err == nil {
 		if status, err := self.NewStatus(); err == nil {
 			s.RSS, s.PeakRSS = int64(status.VmRSS), int64(status.VmHWM)

@@ -453,3 +453,6 @@ func (c *Cluster) Stop() {
 		c.release()
 	})
 }
+
+// PreparedLog returns the path of node i's log of prepared locks.
+func (c *Cluster) PreparedLog(i int) string { return filepath.Join(c.Nodes()[i].Dir, "prepared.db") }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/node/preparedlog"
 	"rowlock/lab/sim/world"
 )
 
@@ -21,7 +22,10 @@ func (r *run) harmHolders(shard int) {
 	if r.OneIn(3) {
 		r.StallStreams(shard, r.faultLength())
 	}
-	switch r.Rand.IntN(8) {
+	if r.OneIn(3) {
+		r.HarmDisk(first, r.OneIn(2), r.faultLength())
+	}
+	switch r.Rand.IntN(12) {
 	case 0, 1, 2, 3:
 		r.outlive(first)
 		soon(func() { r.outlive(second) })
@@ -36,9 +40,27 @@ func (r *run) harmHolders(shard int) {
 				r.outlive(first)
 			}
 		})
-	default:
+	case 7:
 		r.StopAll(r.OneIn(2), r.faultLength())
+	case 8:
+		r.HarmDisk(second, r.OneIn(2), oneOf(r.Rand, r.faultLength(), 12*time.Second))
+	case 9: // one holder has the shard for a moment, and perhaps gives keys away
+		r.outlive(first)
+		r.After(r.Between(400*ms, time.Second), func() { r.cutPower(oneOf(r.Rand, first, second)) })
+	default:
+		soon(func() { r.cutPower(first) })
 	}
+}
+
+// cutPower stops every node at once. As a rule the folder of one is spoilt meanwhile.
+func (r *run) cutPower(unlucky *world.Node) {
+	d := r.Between(10*ms, time.Second)
+	r.StopAll(true, d)
+	r.After(d/2, func() {
+		if r.Nodes[unlucky.Machine()].Dead && !r.OneIn(3) {
+			r.SpoilFolder(unlucky)
+		}
+	})
 }
 
 // outlive keeps n away until it has been replaced. Its process mostly goes on.
@@ -78,22 +100,40 @@ func (r *run) ambushHolders(shard int) {
 // claimWithin is time to learn that an incarnation has ended, to join again, and to write a record.
 const claimWithin = 1500 * ms
 
-// auditLostShards requires a claim of each holder that is well. Only where none is left does it play the operator.
+// auditLostShards requires a claim of each holder that is well. Where none is left, it requires one from a sound disk,
+// once every node that the mark names is well. Only where there is no such disk either does it play the operator.
 func (r *run) auditLostShards() {
 	for shard := range r.views {
 		if !r.Lost(shard) {
 			continue
 		}
 		claimants := r.Claimants(shard)
-		if len(claimants) == 0 && r.OneIn(10) && r.mayGiveUp() {
+		if len(claimants) == 0 && r.OnSoundDisk(shard) {
+			r.requireRestore(shard)
+		} else if len(claimants) == 0 && r.OneIn(10) && r.mayGiveUp() {
 			r.giveUp(shard)
 		}
 		for _, n := range claimants {
-			hinders := func(f *world.Fault) bool { return f.Kind != world.Unowned && felt(f, r.Now, n.Host|world.Etcd) }
-			if !slices.ContainsFunc(r.Faults, hinders) && r.lasts(Claimed, [2]any{n, shard}, claimWithin) {
+			if !r.hindersClaim(n.Host) && r.lasts(Claimed, [2]any{n, shard}, claimWithin) {
 				r.fail(Claimed, "%s does not claim shard %d", n.Name, shard)
 			}
 		}
+	}
+}
+
+func (r *run) hindersClaim(hosts world.Hosts) bool {
+	return slices.ContainsFunc(r.Faults, func(f *world.Fault) bool {
+		return f.Kind != world.Unowned && f.Kind != world.BadDisk && felt(f, r.Now, hosts|world.Etcd)
+	})
+}
+
+func (r *run) requireRestore(shard int) {
+	var hosts world.Hosts
+	for _, n := range r.Involved(shard) {
+		hosts |= n.Host
+	}
+	if !r.hindersClaim(hosts) && r.lasts(Claimed, shard, claimWithin+preparedlog.PromoteWithin) {
+		r.fail(Claimed, "nobody restores shard %d from its log", shard)
 	}
 }
 

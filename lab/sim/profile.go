@@ -68,6 +68,7 @@ func newProfile(seed uint64, random *rand.Rand) profile {
 	p := profile{cluster: newCluster(random), work: newWork(random)}
 	// Packing changes no answer. It has dice of its own, so that a seed can be compared with and without it.
 	p.cluster.PackAbove = rarely(rand.New(rand.NewPCG(seed, 1)), 2, 1, 1, 2, 4)
+	p.cluster.Commit = oneOf(rand.New(rand.NewPCG(seed, 2)), 0, 200*time.Microsecond, 2*ms, 10*ms)
 	for i := range 1 + random.IntN(maxTables) {
 		p.tables = append(p.tables, newTable(random, i))
 	}

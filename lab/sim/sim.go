@@ -167,6 +167,7 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 			violation = &Violation{seed, r.Now, NoPanic, fmt.Sprintf("%v\n%s", p, debug.Stack())}
 		}
 		counts = r.total()
+		counts.Restored = r.Restored
 		if violation == nil { // otherwise a shard's mutex may be held
 			r.addOwnersCounts(&counts)
 			r.Close()

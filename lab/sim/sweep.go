@@ -32,6 +32,7 @@ type Counts struct {
 	Survived                             int // branches that a promoted standby has kept
 	Attached                             int // prepared transactions
 	Claims, GivenUp                      int // marked shards that a holder has opened again, and those that had none left
+	Restored                             int // shards, from a log
 	Closures                             int // that every owner has confirmed
 	Unsent                               int // calls whose context ended before any of their requests had left
 	Simulated                            time.Duration
@@ -43,7 +44,7 @@ func (c *Counts) all() []*int {
 	return []*int{
 		&c.Seeds, &c.Steps, &c.Faults, &c.Moves, &c.Txns, &c.Grants, &c.Coarsened, &c.Victims, &c.Passes, &c.Aborts, &c.Unavailable,
 		&c.Unlocks, &c.Surveyed, &c.Scans, &c.Spanned, &c.Framed, &c.Recalls, &c.Shadows, &c.Doubted, &c.Yields, &c.QueueYields, &c.Returned, &c.Idlers,
-		&c.Packed, &c.KeptOut, &c.Passed, &c.Phased, &c.Compared, &c.Survived, &c.Attached, &c.Claims, &c.GivenUp, &c.Closures, &c.Unsent,
+		&c.Packed, &c.KeptOut, &c.Passed, &c.Phased, &c.Compared, &c.Survived, &c.Attached, &c.Claims, &c.Restored, &c.GivenUp, &c.Closures, &c.Unsent,
 	}
 }
 
@@ -56,10 +57,10 @@ func (c *Counts) add(o Counts) {
 }
 
 func (c Counts) String() string {
-	return fmt.Sprintf("%d seeds, %d steps, %v of simulated time; %d faults, %d planned moves, %d comparisons of a copy, %d branches kept in failovers, %d attached, %d claims, %d shards given up, %d closures\n"+
+	return fmt.Sprintf("%d seeds, %d steps, %v of simulated time; %d faults, %d planned moves, %d comparisons of a copy, %d branches kept in failovers, %d attached, %d claims, %d logs restored, %d shards given up, %d closures\n"+
 		"%d transactions, %d grants (%d of several parts), %d requests of several frames, %d shadows, %d coarsenings, %d yields (%d to a queue), %d returns\n"+
 		"%d victims, %d recalls, %d queues reordered, %d calls beside a phase, %d idlers, %d other aborts, %d calls unavailable, %d releases in doubt; longest cycle %v",
-		c.Seeds, c.Steps, c.Simulated.Round(time.Second), c.Faults, c.Moves, c.Compared, c.Survived, c.Attached, c.Claims, c.GivenUp, c.Closures,
+		c.Seeds, c.Steps, c.Simulated.Round(time.Second), c.Faults, c.Moves, c.Compared, c.Survived, c.Attached, c.Claims, c.Restored, c.GivenUp, c.Closures,
 		c.Txns, c.Grants, c.Spanned, c.Framed, c.Shadows, c.Coarsened, c.Yields, c.QueueYields, c.Returned,
 		c.Victims, c.Recalls, c.Passes, c.Phased, c.Idlers, c.Aborts, c.Unavailable, c.Doubted, c.LongestCycle.Round(ms))
 }

@@ -57,3 +57,12 @@ func inheritClosure(c record.Checkpoint) (writes []clientv3.Op) {
 	}
 	return writes
 }
+
+// LostMarks returns the marks of the shards that Lost lists.
+func (m *Map) LostMarks() record.Marks {
+	marks := record.Marks{}
+	for _, shard := range m.Lost() {
+		marks[shard] = m.Shards[shard].Mark
+	}
+	return marks
+}

@@ -1,6 +1,9 @@
 package record
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A Mark says that a shard may have prepared locks, and so must never begin empty. It outlives the shard's owner, and the raft group.
 //
@@ -9,6 +12,24 @@ import "slices"
 type Mark struct {
 	Holders [2]string `json:"holders"` // their addresses. The second is empty if one node had all the shards
 	Stream  uint64    `json:"stream"`  // from the first to the second. A copy that is older than this does not count
+
+	// Log is the number of a log with the same changes, on the holders' disks. For a moment after the holders have changed, it is at LogAt instead.
+	Log   uint64    `json:"log,omitempty"`
+	LogAt [2]string `json:"log_at,omitzero"`
+}
+
+// Disks returns the addresses of the nodes that were sent the log.
+func (m Mark) Disks() [2]string { return cmp.Or(m.LogAt, m.Holders) }
+
+// Involved lists the holders, and any other nodes that were sent the log.
+func (m Mark) Involved() []string {
+	addrs := m.Addrs()
+	for _, addr := range m.LogAt {
+		if addr != "" && !m.Names(addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
 }
 
 // IsSet reports whether the shard is marked.

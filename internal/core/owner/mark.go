@@ -25,6 +25,7 @@ import (
 type Mark struct {
 	Stream uint64 // from the owner that wrote it to its standby, or 0 if there is no mark
 	Alone  bool   // that owner is the only holder, and Stream is the first of its epoch
+	Log    uint64 // the number of its log (log.go). After a change of holders that is the earlier holders' for a moment
 }
 
 // IsSet reports whether there is a mark.
@@ -73,7 +74,7 @@ func (s *shard) isMarkSaved() bool { return s.self.Saved >= s.marking.since }
 func (s *shard) isSettled() bool {
 	mark, st := s.record.Mark, s.streamTo(s.record.Standby)
 	namesThisPair := st != nil && st.number == mark.Stream && st.heed == named && st.failure == ""
-	return (mark.Alone || namesThisPair) && s.isMarkSaved() && !s.marking.clearing
+	return (mark.Alone || namesThisPair) && s.hasNamedLog() && s.isMarkSaved() && !s.marking.clearing
 }
 
 // awaitsMark reports whether answers about prepared branches must wait. They need not in a shard that has no mark and cannot get one,
@@ -98,14 +99,19 @@ func (o *Owner) servesAll() bool {
 
 // steerMark is rules 1, 2 and 4. w is the record that the owner is about to write, with its standby.
 func (s *shard) steerMark(w *Record) {
+	log := w.Mark.Log
+	if whole := s.steerLog(); whole != 0 && w.Standby == s.record.Standby {
+		log = whole
+	}
+	lacksFirstLog := log == 0 && s.o.config.Log != nil // a mark without one would need an operator after a power cut
 	switch {
 	case s.marking.clearing || s.mayClearMark():
 		s.marking.clearing, w.Mark = true, Mark{}
-	case !w.Mark.IsSet() && len(s.names) == 0:
+	case !w.Mark.IsSet() && (len(s.names) == 0 || lacksFirstLog):
 	case w.Standby != "":
-		w.Mark = Mark{Stream: w.Stream}
-	case !w.Mark.Alone && (s.isAlone() || s.isLeftUnpaired()):
-		w.Mark = Mark{Stream: handedStream(s.epoch), Alone: true}
+		w.Mark = Mark{Stream: w.Stream, Log: log}
+	case log != w.Mark.Log || !w.Mark.Alone && (s.isAlone() || s.isLeftUnpaired()):
+		w.Mark = Mark{Stream: handedStream(s.epoch), Alone: true, Log: log}
 	}
 	if len(s.names) > 0 || len(s.marking.releases) > 0 { // the record, or its being saved, may have settled the shard
 		s.reviewDebts()

@@ -71,7 +71,7 @@ func (o *Owner) NoteBroken(seen Prepared, now clock.Time) (killed bool) {
 		if p := b.prepared; p.brokenAt == 0 {
 			p.brokenAt = s.now
 		} else if s.now.Sub(p.brokenAt) >= RemainsKept && !b.session.Open() {
-			s.condemn(b, nil, "it is prepared, but has lost some of its locks", false)
+			s.kill(b, "it is prepared, but has lost some of its locks")
 			killed = true
 		}
 	}

@@ -54,7 +54,7 @@ func (s *shard) pump() {
 	var due clock.Time
 	for _, st := range s.streams {
 		if st.hasRoom() && (len(st.queue) > 0 || st.owesBatch) {
-			s.sendBatch(st)
+			s.send(st, s.nextBatch(st))
 		}
 		if due = earlier(due, st.lookAt); st.hasRoom() && (len(st.queue) > 0 || st.hasToFill()) {
 			due = s.now
@@ -99,11 +99,17 @@ func (s *shard) tend(now clock.Time) {
 func (s *shard) newChanges(st *stream) *wire.Changes {
 	return &wire.Changes{
 		Shard: uint32(s.number), Epoch: s.epoch, Stream: st.number, Position: st.position + uint64(len(st.batches)),
-		Revision: s.record.Revision, Whole: st.whole, Sheds: st.sheds,
+		Revision: s.record.Revision, Whole: st.whole, Sheds: st.sheds, Log: st.isLog(),
 	}
 }
 
-func (s *shard) sendBatch(st *stream) { s.o.config.Send(st.to, s.nextBatch(st)) }
+func (s *shard) send(st *stream, batch *wire.Changes) {
+	if st.isLog() {
+		s.sendToDisks(st, batch)
+	} else {
+		s.o.config.Send(st.to, batch)
+	}
+}
 
 func (s *shard) nextBatch(st *stream) *wire.Changes {
 	b, bytes := batch{changes: s.newChanges(st), sent: st.looks}, int64(0)
@@ -114,6 +120,9 @@ func (s *shard) nextBatch(st *stream) *wire.Changes {
 	}
 	if len(st.queue) == 0 {
 		b.changes.Last, st.owesBatch = st.owesBatch && st.phase == full && st.heard != nil, false
+	}
+	if st.isLog() {
+		b.changes.Whole = st.phase != filling && st.queued-uint64(len(st.queue)) >= st.goal
 	}
 	if !st.owesAnswer() {
 		st.lookAt = s.now.Add(probeEvery)
@@ -134,9 +143,12 @@ func (s *shard) probe(st *stream) {
 	if st.heed == named && s.isSilent(st) {
 		s.lookForEnds(st)
 	}
+	if st.isLog() {
+		s.lookAtDisks(st)
+	}
 	probe := s.newChanges(st)
 	probe.Probe = true
-	s.o.config.Send(st.to, probe)
+	s.send(st, probe)
 }
 
 func (w *window) timeSince(look int) time.Duration { return time.Duration(w.looks-look) * probeEvery }
@@ -160,7 +172,9 @@ func (o *Owner) TakeAck(ack *wire.Ack, now clock.Time) {
 	}
 	s.lock(now)
 	for _, st := range s.streams {
-		if st.number == ack.Stream {
+		if st.number == ack.Stream && st.isLog() {
+			s.takeDiskAck(st, ack)
+		} else if st.number == ack.Stream {
 			s.takeAck(st, ack)
 		}
 	}
@@ -181,7 +195,7 @@ func (s *shard) takeAck(st *stream, ack *wire.Ack) {
 	}
 	if ack.Missed {
 		for _, b := range st.batches {
-			s.o.config.Send(st.to, b.changes)
+			s.send(st, b.changes)
 		}
 	}
 }

@@ -47,9 +47,9 @@ type Stats struct {
 	Counts
 	Memory, PeakMemory     int64
 	Txns, Waiters, Clients int
+	Prepared               int          // of the transactions
 	Outside                int          // of the waiters, those that have yet to be admitted to their table
 	Shards                 []ShardStats // those that it serves
-	Sealed                 []Sealed     // those of which it keeps only the prepared branches, or knows that they had none
 	Overloaded             bool
 	ClientOverload         ClientOverload
 }
@@ -110,14 +110,12 @@ func (o *Owner) Stats(now clock.Time) Stats {
 
 func (s *shard) addTo(stats *Stats) {
 	stats.add(&s.counts)
-	if s.state == sealed || s.state == absent && s.custody != (custody{}) {
-		stats.Sealed = append(stats.Sealed, Sealed{s.number, s.custody.first, s.custody.last})
-	}
 	if s.state == absent || s.state == sealed || s.isCopy() {
 		return
 	}
 	waiters, outside := s.locks.Waiters()
 	stats.Txns += s.txns()
+	stats.Prepared += len(s.handles)
 	stats.Waiters += waiters
 	stats.Outside += outside
 	if s.state == serving && s.o.leased(s.now) {

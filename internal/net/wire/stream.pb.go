@@ -42,7 +42,11 @@ type Changes struct {
 	// The shard is to move to the receiver, so the stream has every branch.
 	Whole bool `protobuf:"varint,9,opt,name=whole,proto3" json:"whole,omitempty"`
 	// The highest Ack.sheds that the owner has seen.
-	Sheds         uint64 `protobuf:"varint,10,opt,name=sheds,proto3" json:"sheds,omitempty"`
+	Sheds uint64 `protobuf:"varint,10,opt,name=sheds,proto3" json:"sheds,omitempty"`
+	// The stream is a log of prepared branches, and goes to the receiver's disk. Then whole says that it has them all with this batch.
+	Log bool `protobuf:"varint,30,opt,name=log,proto3" json:"log,omitempty"`
+	// It is no batch, and only asks a disk that a log goes without to commit something.
+	Trial         bool `protobuf:"varint,31,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +151,20 @@ func (x *Changes) GetSheds() uint64 {
 	return 0
 }
 
+func (x *Changes) GetLog() bool {
+	if x != nil {
+		return x.Log
+	}
+	return false
+}
+
+func (x *Changes) GetTrial() bool {
+	if x != nil {
+		return x.Trial
+	}
+	return false
+}
+
 // The answer to Changes.
 type Ack struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -164,7 +182,11 @@ type Ack struct {
 	// How many bytes of lock memory its node has left, apart from its reserve.
 	Room int64 `protobuf:"zigzag64,8,opt,name=room,proto3" json:"room,omitempty"`
 	// All of that node's lock memory, which says how much of the room is only for short transactions.
-	Memory        int64 `protobuf:"varint,9,opt,name=memory,proto3" json:"memory,omitempty"`
+	Memory int64 `protobuf:"varint,9,opt,name=memory,proto3" json:"memory,omitempty"`
+	// Of a log: it is from the owner's own disk; it answers a trial; and how many bytes the log takes there.
+	Local         bool  `protobuf:"varint,30,opt,name=local,proto3" json:"local,omitempty"`
+	Trial         bool  `protobuf:"varint,31,opt,name=trial,proto3" json:"trial,omitempty"`
+	Logged        int64 `protobuf:"varint,32,opt,name=logged,proto3" json:"logged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +284,27 @@ func (x *Ack) GetMemory() int64 {
 	return 0
 }
 
+func (x *Ack) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
+}
+
+func (x *Ack) GetTrial() bool {
+	if x != nil {
+		return x.Trial
+	}
+	return false
+}
+
+func (x *Ack) GetLogged() int64 {
+	if x != nil {
+		return x.Logged
+	}
+	return 0
+}
+
 // Where in a stream a branch stops counting. Its transaction may begin another there later, which is not meant.
 type Cutoff struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -324,7 +367,7 @@ func (x *Cutoff) GetEntry() uint64 {
 	return 0
 }
 
-// News of one branch.
+// News of one branch. Logs store these, so what an earlier release has written must keep its meaning.
 type Entry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Client uint64                 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
@@ -677,7 +720,7 @@ var File_rowlock_wire_stream_proto protoreflect.FileDescriptor
 
 const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\n" +
-	"\x19rowlock/wire/stream.proto\x12\frowlock.wire\x1a\x17rowlock/wire/link.proto\x1a\x17rowlock/wire/wait.proto\"\x8a\x02\n" +
+	"\x19rowlock/wire/stream.proto\x12\frowlock.wire\x1a\x17rowlock/wire/link.proto\x1a\x17rowlock/wire/wait.proto\"\xb2\x02\n" +
 	"\aChanges\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -689,7 +732,9 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\brevision\x18\b \x01(\x03R\brevision\x12\x14\n" +
 	"\x05whole\x18\t \x01(\bR\x05whole\x12\x14\n" +
 	"\x05sheds\x18\n" +
-	" \x01(\x04R\x05sheds\"\xf1\x01\n" +
+	" \x01(\x04R\x05sheds\x12\x10\n" +
+	"\x03log\x18\x1e \x01(\bR\x03log\x12\x14\n" +
+	"\x05trial\x18\x1f \x01(\bR\x05trial\"\xb5\x02\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12\x1a\n" +
@@ -699,7 +744,10 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\x05sheds\x18\x06 \x01(\x04R\x05sheds\x12(\n" +
 	"\x04shed\x18\a \x03(\v2\x14.rowlock.wire.CutoffR\x04shed\x12\x12\n" +
 	"\x04room\x18\b \x01(\x12R\x04room\x12\x16\n" +
-	"\x06memory\x18\t \x01(\x03R\x06memory\"H\n" +
+	"\x06memory\x18\t \x01(\x03R\x06memory\x12\x14\n" +
+	"\x05local\x18\x1e \x01(\bR\x05local\x12\x14\n" +
+	"\x05trial\x18\x1f \x01(\bR\x05trial\x12\x16\n" +
+	"\x06logged\x18  \x01(\x03R\x06logged\"H\n" +
 	"\x06Cutoff\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x10\n" +
 	"\x03txn\x18\x02 \x01(\x04R\x03txn\x12\x14\n" +

@@ -125,7 +125,7 @@ func testRoles(t *testing.T, c *local.Cluster) {
 			"POST /v1/close, POST /v1/reopen, POST /v1/clear-marks, POST /rowlock.v1.Locks/CloseCluster, POST /rowlock.v1.Locks/ReopenCluster, POST /rowlock.v1.Locks/SetTable, " +
 			"POST /v1/tables, GET /v1/tables, GET /v1/backup, GET /debug/pprof/heap, GET /v1/stats, " +
 			"GET /v1/status, GET /v1/locks, GET /v1/waits, GET /v1/deadlocks, GET /v1/top, GET /v1/overview, GET /, GET /console/main.js",
-		certs.Node: "POST /v1/lease, GET /v1/overdue, GET /v1/suspects, POST /v1/hello, POST /v1/plan, POST /v1/node/offer, POST /v1/node/streams, POST /v1/node/trunk, POST /v1/node/spares, POST /v1/node/feed, POST /v1/node/feed/relay, POST /v1/node/kill, GET /v1/node/report/x",
+		certs.Node: "POST /v1/lease, GET /v1/overdue, GET /v1/suspects, POST /v1/hello, POST /v1/plan, POST /v1/node/offer, POST /v1/node/holdings, POST /v1/node/streams, POST /v1/node/trunk, POST /v1/node/spares, POST /v1/node/feed, POST /v1/node/feed/relay, POST /v1/node/kill, GET /v1/node/report/x",
 	}
 	for role, name := range map[certs.Role]string{certs.Client: "client", certs.Admin: "admin", certs.Node: "n0"} {
 		client := web(t, c.Certs(name))

@@ -17,7 +17,7 @@ type Status struct {
 	Problem string `json:"problem,omitempty"` // why it is not ready
 	// Closed means that only a database's recovery is granted locks. A closed cluster is not Ready.
 	Closed bool `json:"closed,omitempty"`
-	// AwaitsRecovery means that the cluster is Closed or has lost shards, and that all its other shards serve.
+	// AwaitsRecovery means that the cluster is Closed or has lost shards that are not Returning, and that all its other shards serve.
 	AwaitsRecovery bool `json:"awaits_recovery,omitempty"`
 	// Risk says which one more loss would stop the cluster, if any would. It does not change Ready.
 	Risk string `json:"risk,omitempty"`
@@ -44,10 +44,13 @@ type Status struct {
 	Unanswered   []string            `json:"unanswered"` // names of nodes
 }
 
-// A LostShard serves again once one of its holders can be reached, unless both have stopped since. Then it needs a database's recovery.
+// A LostShard serves again once a holder that has kept running can be reached, or else once all are back and a folder has its log.
+// Otherwise it needs a database's recovery.
 type LostShard struct {
-	Shard   int      `json:"shard"`
-	Holders []string `json:"holders"` // their names, or else their addresses
+	Shard     int      `json:"shard"`
+	Holders   []string `json:"holders"`             // their names, or else their addresses
+	Returning bool     `json:"returning,omitempty"` // a node that runs is about to claim it, or is still reading its folder
+	Silent    string   `json:"silent,omitempty"`    // a holder that it waits for
 }
 
 // MayHaveStandbys reports whether more than one node takes shards.

@@ -39,7 +39,7 @@ func (c Client) Reopen(ctx context.Context, addr string, closure Closure) error 
 const clearWithin = 2 * time.Second
 
 // ClearMarks is for a cluster that is about to stop. It has the nodes at addrs clear the marks of their shards without prepared locks.
-// It reports no failure, since a mark that stays costs only a recovery.
+// It reports no failure, since a mark that stays only makes the next start wait for its holders.
 func (c Client) ClearMarks(ctx context.Context, addrs []string) {
 	ctx, cancel := context.WithTimeout(ctx, clearWithin)
 	defer cancel()

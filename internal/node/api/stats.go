@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-
-	"rowlock/internal/core/owner"
 )
 
 // Stats is what one node says of itself. Counters run from the start of its process.
@@ -47,8 +45,9 @@ type Stats struct {
 	// RequestTimes counts requests by the most microseconds from their being read to their replies being written. No wait for a lock is in that.
 	RequestTimes map[int64]int64 `json:"request_times_us"`
 
-	Shards []ShardStats   `json:"shards"`           // those that it serves
-	Sealed []owner.Sealed `json:"sealed,omitempty"` // the shards that it may claim if they are lost
+	Shards     []ShardStats `json:"shards"`                // those that it serves
+	Prepared   int          `json:"prepared,omitempty"`    // of its Txns
+	LogFailure string       `json:"log_failure,omitempty"` // why it cannot write its log of prepared locks
 
 	CPUSeconds float64 `json:"cpu_seconds"` // user and system
 	RSS        int64   `json:"rss"`

@@ -47,6 +47,7 @@ type Closer struct {
 	ReadMap    func(context.Context) (*placement.Incarnation, *placement.Map, error)
 	AwaitSaved func(context.Context, record.Checkpoint) error
 	Stats      func(ctx context.Context, addr string) (api.Stats, error)
+	Holdings   func(context.Context, record.Marks) api.Survey
 	Log        *slog.Logger
 
 	losses losses
@@ -70,7 +71,7 @@ func (c *Closer) stepClose(ctx context.Context, in *placement.Incarnation, m *pl
 		// An owner that has just died is still in the map.
 		return c.confirm(ctx, in, m, func(s record.Shard) bool { return s.Mark.IsSet() })
 	case ifLost && len(lost) > 0 && lostFor < holdersWait:
-		if err := c.checkNoCopies(ctx, in, m); err != nil {
+		if err := c.checkNoCopies(ctx, m); err != nil {
 			return err
 		}
 	}

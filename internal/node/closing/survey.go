@@ -12,8 +12,8 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
-	"rowlock/internal/core/owner"
 	"rowlock/internal/node/api"
+	"rowlock/internal/node/preparedlog"
 )
 
 const (
@@ -49,34 +49,18 @@ func (c *Closer) confirm(ctx context.Context, in *placement.Incarnation, m *plac
 	return nil
 }
 
-// checkNoCopies returns nil if every holder of a lost shard has joined again, and has no copy with which it could claim that.
-func (c *Closer) checkNoCopies(ctx context.Context, in *placement.Incarnation, m *placement.Map) error {
-	holders := map[string]bool{}
+// checkNoCopies returns nil if every node that a lost shard's mark names has answered, and none is going to claim that shard.
+func (c *Closer) checkNoCopies(ctx context.Context, m *placement.Map) error {
+	survey := c.Holdings(ctx, m.LostMarks())
 	for _, shard := range m.Lost() {
-		for _, addr := range m.Shards[shard].Mark.Addrs() {
-			holders[addr] = true
+		if addr, isSilent := survey.Silent[shard]; isSilent {
+			return fmt.Errorf(`the node at %s may still have the prepared locks of shard %d, and has %v to return; `+
+				`if it is gone for good, "rowlock close" does not wait`, addr, shard, holdersWait)
+		} else if preparedlog.WillReturn(survey.Complete[shard]) {
+			return fmt.Errorf("shard %d is about to return with its prepared locks", shard)
 		}
 	}
-	read, cancel := context.WithTimeout(ctx, placement.CallLimit)
-	defer cancel()
-	members, err := placement.ReadMemberList(read, in.Store())
-	if err != nil {
-		return err
-	}
-	answers := c.ask(ctx, holders)
-	for _, shard := range m.Lost() {
-		for _, addr := range m.Shards[shard].Mark.Addrs() {
-			stats := answers[addr]
-			// A node seals its copies only when it learns that its incarnation has ended.
-			hasJoined := slices.ContainsFunc(members.Members, func(member record.Member) bool { return member.ID == stats.Incarnation })
-			mayClaim := slices.ContainsFunc(stats.Sealed, func(s owner.Sealed) bool { return s.MayClaim(shard, m.Shards[shard].Mark.Stream) })
-			if !hasJoined || mayClaim {
-				return fmt.Errorf(`the node at %s may still have the prepared locks of shard %d, and has %v to return; `+
-					`if it is gone for good, "rowlock close" does not wait`, addr, shard, holdersWait)
-			}
-		}
-	}
-	// A holder that has claimed a shard since m was read has no sealed copy any more.
+	// A shard that has been claimed since m was read may have a new mark by now, and its nodes nothing under the old one.
 	if _, now, err := c.ReadMap(ctx); err != nil {
 		return err
 	} else if !slices.Equal(now.Lost(), m.Lost()) {

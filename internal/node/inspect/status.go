@@ -23,14 +23,21 @@ const (
 )
 
 // Status describes the cluster's nodes and shards, and says what keeps it from being ready.
-func (in *Inspector) Status(ctx context.Context) api.Status { return in.status(ctx, in.addStats) }
+func (in *Inspector) Status(ctx context.Context) api.Status {
+	return in.status(ctx, func(ctx context.Context, s *api.Status, m *placement.Map) {
+		survey := make(chan api.Survey, 1)
+		go func() { survey <- in.config.Peers.Holdings(ctx, m.LostMarks()) }()
+		in.addStats(ctx, s)
+		addProspects(s, <-survey)
+	})
+}
 
 // Quorum is Status without a question to any other node.
 func (in *Inspector) Quorum(ctx context.Context) api.Status {
-	return in.status(ctx, func(context.Context, *api.Status) {})
+	return in.status(ctx, func(context.Context, *api.Status, *placement.Map) {})
 }
 
-func (in *Inspector) status(ctx context.Context, addStats func(context.Context, *api.Status)) api.Status {
+func (in *Inspector) status(ctx context.Context, askNodes func(context.Context, *api.Status, *placement.Map)) api.Status {
 	disk := in.config.Checkpoint()
 	refusal := make(chan error, 1)
 	go func() {
@@ -46,15 +53,15 @@ func (in *Inspector) status(ctx context.Context, addStats func(context.Context, 
 		Defaults: m.Tables.Of(record.Default), Coordinators: m.Coordinators, Seating: m.Seating, Keepers: m.Keepers, Nodes: in.listNodes(m, memberList), Jams: []api.Jam{}}
 	s.LowestFence, s.Closed, s.Sick = lowestFence(m), m.Closure.Closed, m.Sick
 	s.Lost = lostShards(m, s.Nodes)
-	addStats(ctx, &s)
+	askNodes(ctx, &s, m)
 	problems := judge(&s, m, memberList)
 	if err != nil {
 		problems = []string{err.Error(), in.config.WhyNoQuorum(ctx)}
 	} else if err := <-refusal; err != nil {
 		problems = append([]string{err.Error()}, problems...)
 	}
-	lost := len(s.Lost)
-	s.Risk, s.AwaitsRecovery = risk(s), s.Quorum && (s.Closed || lost > 0) && s.Serving+lost == s.Shards
+	lost := len(notReturning(s.Lost))
+	s.Risk, s.AwaitsRecovery = cmp.Or(risk(s), riskOfLogs(s)), s.Quorum && (s.Closed || lost > 0) && s.Serving+lost == s.Shards
 	s.Ready, s.Problem = len(problems) == 0, strings.Join(problems, "; ")
 	return s
 }
@@ -187,7 +194,9 @@ func judge(s *api.Status, m *placement.Map, memberList placement.MemberList) (pr
 	}
 	note(s.Closed, "the cluster is closed until its databases have recovered their prepared transactions: %s", api.HowToRecover)
 	note(s.Serving < s.Shards, "%d of %d shards serve", s.Serving, s.Shards)
-	note(len(s.Lost) > 0, "%s", explainLost(s.Lost))
+	stuck := notReturning(s.Lost)
+	note(len(stuck) < len(s.Lost), "%d shards are about to return with their prepared locks", len(s.Lost)-len(stuck))
+	note(len(stuck) > 0, "%s", explainLost(stuck))
 	note(lostForGood >= 0, "shard %d: %v", lostForGood, record.ErrOutOfEpochs)
 	note(s.Moving > 0, "%d shards are moving", s.Moving)
 	note(copying > 0, "%d shards are getting a standby", copying)

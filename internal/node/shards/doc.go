@@ -11,6 +11,7 @@
 //     the map has its next epoch (epoch.go).
 //  5. It asks the keepers whether they have saved a shard's mark, and clears the marks of a node that stops (marks.go).
 //     When the incarnation ends, the server keeps its prepared branches for the next.
+//  6. It restores a lost shard from the node's log if no other node has a better copy, and drops the logs that no mark can name (log.go).
 //
 // # A shard's record, from owner A
 //

@@ -19,10 +19,6 @@ type save struct {
 	call     context.CancelFunc // ends that question
 }
 
-func markToCore(m record.Mark) owner.Mark {
-	return owner.Mark{Stream: m.Stream, Alone: len(m.Addrs()) == 1}
-}
-
 func (a *Agent) self(shard int, s record.Shard) owner.Self {
 	addr := a.In.Self().Addr
 	return owner.Self{ID: a.In.ID, Holder: s.Mark.Names(addr), Saved: a.slots[shard].save.revision.Load(), Stopping: a.Stopping() || a.clearing.Load() > 0,
@@ -53,22 +49,27 @@ func (a *Agent) awaitSave(shard int, revision int64) {
 
 // claim asks for a lost shard, whose prepared locks this node has. A node that remembers still higher epochs has the shard raised later.
 func (a *Agent) claim(shard int, s record.Shard) {
-	self := a.In.Self()
-	floor := max(a.In.Cluster().Floor, self.Floor, self.Forgotten)
+	self, floor := a.In.Self(), a.floor()
 	if s.OutOfEpochs(floor) {
 		return
 	}
 	a.writes.add(shard, s, record.Shard{Owner: self.Owner(), Epoch: max(s.Epoch, floor) + 1, Mark: s.Mark})
 }
 
+// floor returns what the epoch of a claim must be above.
+func (a *Agent) floor() uint64 {
+	self := a.In.Self()
+	return max(a.In.Cluster().Floor, self.Floor, self.Forgotten)
+}
+
 const (
-	// clearWithin is for a write and a save, which take some 15 ms. A mark that stays costs only a recovery, and only after a full stop.
+	// clearWithin is for a write and a save, which take some 15 ms. A mark that stays only makes the next full start wait for its holders.
 	clearWithin    = placement.CallLimit
 	clearPollEvery = 2 * time.Millisecond
 )
 
 // ClearMarks is for when the node or its cluster is about to stop. It returns once its shards without prepared locks have no marks,
-// and that is saved. After a full stop, those shards then begin again with no operator.
+// and that is saved. After a full stop, those shards then begin again whichever nodes return.
 func (a *Agent) ClearMarks(ctx context.Context) {
 	a.clearing.Add(1)
 	defer a.clearing.Add(-1)

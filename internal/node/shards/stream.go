@@ -28,11 +28,13 @@ func (a *Agent) Send(to string, batch *wire.Changes) { a.sender.Send(to, batch) 
 
 // ServeStreams takes another owner's batches, until the connection fails or the incarnation ends.
 func (a *Agent) ServeStreams(conn *transport.Conn) {
-	streams.Serve(a.ctx, a.Server, conn, func(batch *wire.Changes, early func(*wire.Ack)) *wire.Ack {
+	streams.Serve(a.ctx, a.Server, conn, func(batch *wire.Changes, early, later func(*wire.Ack)) *wire.Ack {
 		a.taking.RLock()
 		defer a.taking.RUnlock()
 		if a.ctx.Err() != nil {
 			return nil
+		} else if batch.Log {
+			return a.Prepared.Take(batch, later)
 		}
 		return a.Server.TakeBatch(batch, early)
 	})

@@ -175,13 +175,24 @@ func (s *Sender) use(ctx context.Context, p *peer, conn *transport.Conn) {
 const largeBatch = 512
 
 // Serve answers an owner's batches by take, which is owner.Owner.TakeBatch, until conn fails or falls silent, or ctx ends.
-func Serve(ctx context.Context, server Server, conn *transport.Conn, take func(batch *wire.Changes, early func(*wire.Ack)) *wire.Ack) {
+// take may keep later, and answer by that from any goroutine, as a log does after its commit.
+func Serve(ctx context.Context, server Server, conn *transport.Conn, take func(batch *wire.Changes, early, later func(*wire.Ack)) *wire.Ack) {
 	defer context.AfterFunc(ctx, conn.Close)()
 	silence := time.AfterFunc(silentAfter, conn.Close)
 	defer silence.Stop()
 	answerNow := func(ack *wire.Ack) {
 		conn.Queue(ack)
 		conn.Flush()
+	}
+	var using sync.Mutex // conn, which is freed once Serve has returned
+	isOver := false
+	defer func() { using.Lock(); isOver = true; using.Unlock() }()
+	answerLater := func(ack *wire.Ack) {
+		using.Lock()
+		defer using.Unlock()
+		if !isOver {
+			answerNow(ack)
+		}
 	}
 	_ = server.Poll(conn, func(message []byte) error { // the owner dials again
 		var batch wire.Changes
@@ -195,7 +206,7 @@ func Serve(ctx context.Context, server Server, conn *transport.Conn, take func(b
 		if batch.Stream == noStream {
 			silence.Reset(silentAfter)
 			conn.Queue(&wire.Ack{Stream: noStream})
-		} else if ack := take(&batch, early); ack != nil {
+		} else if ack := take(&batch, early, answerLater); ack != nil {
 			conn.Queue(ack)
 		}
 		return nil

@@ -94,7 +94,7 @@ func (r *rig) dial(ctx context.Context, _ record.Owner) (*transport.Conn, error)
 		in := transport.NewIncoming(&end{Conn: there, rig: r, number: number})
 		if conn, err := in.Link(in); err == nil {
 			defer conn.Free()
-			Serve(context.Background(), r, conn, func(b *wire.Changes, _ func(*wire.Ack)) *wire.Ack {
+			Serve(context.Background(), r, conn, func(b *wire.Changes, _, _ func(*wire.Ack)) *wire.Ack {
 				return &wire.Ack{Stream: b.Stream, Position: b.Position}
 			})
 		}

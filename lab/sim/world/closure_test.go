@@ -2,13 +2,11 @@ package world
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 )
 
@@ -52,8 +50,7 @@ func TestAHolderListsALostShardThatHasNoPreparedLocksLeft(t *testing.T) {
 }
 
 func (d *bed) saysItMayClaim(n *Node, shard int) bool {
-	stream := d.etcd.shards[shard].Mark.Stream
-	return slices.ContainsFunc(n.Owner.Stats(n.Clock()).Sealed, func(s owner.Sealed) bool { return s.MayClaim(shard, stream) })
+	return n.holding(shard, d.etcd.shards[shard].mark()).InMemory
 }
 
 // The standby has been sent a later stream, and a new raft group has gone back to the mark before. So it will never claim the shard,

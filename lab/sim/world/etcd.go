@@ -51,6 +51,7 @@ type assignment struct {
 	owner   *incarnation
 	move    *move // while it has a Next
 	holders [2]*Node
+	disks   [2]*Node // those that were sent the log of its mark
 }
 
 func (e *etcd) start(w *World) {
@@ -168,8 +169,11 @@ func (e *etcd) swap(by *incarnation, shard int, r owner.Record) {
 	if s.Revision != r.Revision || by.ended {
 		return
 	}
-	if r.Mark != s.Mark {
+	if r.Mark.Stream != s.Mark.Stream || r.Mark.Alone != s.Mark.Alone {
 		s.holders = e.holdersOf(r)
+	}
+	if r.Mark.Log != s.Mark.Log {
+		s.disks = e.holdersOf(r)
 	}
 	s.Record, s.Closure = r, ""
 	e.put(shard, s)

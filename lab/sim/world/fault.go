@@ -39,6 +39,7 @@ const (
 	Forgetting  Kind = "change of coordinators"
 	Moving      Kind = "move"
 	SlowKeepers Kind = "stall of the keepers' disks"
+	BadDisk     Kind = "hang of a disk, or lack of room there"
 	Unowned     Kind = "wait of a marked shard for a claim"
 )
 
@@ -101,6 +102,8 @@ func (w *World) Crash(p *Process, power bool) *Fault {
 	for _, n := range w.Nodes {
 		if &n.Process == p && !power {
 			w.etcd.refuseConnections(n)
+		} else if &n.Process == p {
+			w.disks[n.machine].unsynced = nil
 		}
 	}
 	for _, k := range w.conns {

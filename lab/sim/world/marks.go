@@ -10,7 +10,7 @@ import (
 // A mark is a shard's, with its holders. Their names stand for addresses, so a process that is started later passes for one.
 type mark struct {
 	owner.Mark
-	holders [2]*Node
+	holders, disks [2]*Node
 }
 
 func (m mark) names(n *Node) bool {
@@ -30,7 +30,7 @@ func (n *Node) self(shard int, s assignment) owner.Self {
 		Named: slices.ContainsFunc([]string{s.Owner, s.Standby, s.Candidate, s.Next}, isAtItsAddress)}
 }
 
-func (s assignment) mark() mark { return mark{s.Mark, s.holders} }
+func (s assignment) mark() mark { return mark{s.Mark, s.holders, s.disks} }
 
 // holdersOf returns those of a mark that is written with r.
 func (e *etcd) holdersOf(r owner.Record) (holders [2]*Node) {
@@ -84,7 +84,7 @@ func (w *World) StallKeepers(d time.Duration) {
 func (e *etcd) inNewGroup(shard int) assignment {
 	s := e.shards[shard]
 	if saved := e.saved[shard]; saved.mark() != s.mark() && !e.world.OneIn(3) {
-		s.Mark, s.holders = saved.Mark, saved.holders
+		s.Mark, s.holders, s.disks = saved.Mark, saved.holders, saved.disks
 	}
 	if s.Standby, s.Stream, s.From, s.Candidate, s.Next = "", 0, 0, "", ""; s.Mark.IsSet() {
 		s.Record = s.Failover("")
@@ -121,7 +121,7 @@ func (w *World) Unmark(shard int) {
 	e := &w.etcd
 	s := e.shards[shard]
 	w.Logf("an operator gives up the prepared locks of shard %d", shard)
-	s.Mark, s.holders = owner.Mark{}, [2]*Node{}
+	s.Mark, s.holders, s.disks = owner.Mark{}, [2]*Node{}, [2]*Node{}
 	e.put(shard, s)
 	e.saved[shard] = e.shards[shard]
 	e.assign(e.members)

@@ -11,6 +11,7 @@ import (
 	"rowlock/internal/core/lease"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
+	"rowlock/internal/node/preparedlog"
 	"rowlock/lab/sim/meter"
 )
 
@@ -45,6 +46,10 @@ type Node struct {
 	stopping     bool
 	refusesUntil time.Duration // dials
 	first        *feed
+
+	machine    int
+	log        *preparedlog.Log
+	committing bool
 }
 
 func (w *World) startNode(machine int) {
@@ -56,8 +61,10 @@ func (w *World) startNode(machine int) {
 	n.memory = held.NewMemory(w.Memory)
 	n.Owner = owner.New(owner.Config{
 		Cluster: "sim", Shards: w.Shards, Memory: n.memory, Seed: w.Rand.Uint64(),
-		Slice: w.Slice, PackAbove: w.PackAbove, IdleLimit: w.IdleLimit, MarkKept: w.MarkKept, Bounds: w.Bounds, Between: n.between, Stir: n.stir, Send: n.sendBatch,
+		Slice: w.Slice, PackAbove: w.PackAbove, IdleLimit: w.IdleLimit, MarkKept: w.MarkKept, Bounds: w.Bounds, Between: n.between, Stir: n.stir, Send: n.sendBatch, Log: n.logBatch,
 	})
+	n.machine = machine
+	n.openLog()
 	n.readSettings()
 	w.Nodes[machine], w.started = n, append(w.started, n)
 	n.After(0, n.check)

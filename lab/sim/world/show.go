@@ -129,8 +129,8 @@ func (w *World) showOrder(o *wire.Order) string {
 }
 
 func showRecord(r owner.Record) string {
-	return fmt.Sprintf("%s@%d inherit=%t from %x, standby %q of %x silent=%t ended=%q, candidate %q, next %q, mark %x alone=%t",
-		r.Owner, r.Epoch, r.Inherit, r.From, r.Standby, r.Stream, r.Silent, r.Ended, r.Candidate, r.Next, r.Mark.Stream, r.Mark.Alone)
+	return fmt.Sprintf("%s@%d inherit=%t from %x, standby %q of %x silent=%t ended=%q, candidate %q, next %q, mark %x alone=%t log %x",
+		r.Owner, r.Epoch, r.Inherit, r.From, r.Standby, r.Stream, r.Silent, r.Ended, r.Candidate, r.Next, r.Mark.Stream, r.Mark.Alone, r.Mark.Log)
 }
 
 func showBatch(b *wire.Changes, ack *wire.Ack) string {

@@ -17,6 +17,9 @@ type helm struct {
 	worn    uint64       // an epoch that is to end
 
 	askedToSave, saved int64 // revisions of the record
+
+	asking    bool // the nodes that the mark of a lost shard names
+	toRestore mark // whose log they have found to be the best
 }
 
 // rewriteAfter is how long a node waits for etcd's answer to a write.
@@ -42,7 +45,10 @@ func (n *Node) steer(shard int) {
 	h.steered.Closure = n.placement.closure
 	var order owner.Order
 	self := n.self(shard, h.steered)
-	n.inSlices(shard, func() { order = n.Owner.Steer(shard, self, h.steered.Record, n.Clock()) }, func() { n.obey(shard, order) })
+	n.inSlices(shard, func() {
+		n.restore(shard, h.steered)
+		order = n.Owner.Steer(shard, self, h.steered.Record, n.Clock())
+	}, func() { n.obey(shard, order) })
 }
 
 func (n *Node) obey(shard int, order owner.Order) {
@@ -74,6 +80,8 @@ func (n *Node) obey(shard int, order owner.Order) {
 		n.grantee.Claim(shard, s.Epoch, order.Lease == owner.Inherited)
 		n.After(0, func() { n.open(shard) })
 	}
+	n.dropObsoleteLogs(shard, s)
+	n.askHolders(shard, s)
 	if order.Save > h.askedToSave {
 		h.askedToSave = order.Save
 		n.awaitSave(shard, order.Save)

@@ -33,8 +33,11 @@ func (n *Node) streamTo(to *incarnation, shard int) *stream {
 func (n *Node) sendBatch(to string, batch *wire.Changes) {
 	st := n.streamTo(n.world.etcd.incarnations[to], int(batch.Shard))
 	n.work()
+	if st.batches.write(must(batch.MarshalVT())); batch.Log {
+		n.world.noteSent(batch, st.to.node)
+		return
+	}
 	st.owedSince = cmp.Or(st.owedSince, n.world.Now)
-	st.batches.write(must(batch.MarshalVT()))
 	st.stepMove(batch)
 }
 
@@ -50,6 +53,11 @@ func (st *stream) takeBatch(b []byte) {
 		return
 	}
 	must(0, batch.UnmarshalVTUnsafe(b))
+	if batch.Log {
+		st.takeLogBatch(batch)
+		clear(b)
+		return
+	}
 	n.latestStream[st.shard] = max(n.latestStream[st.shard], batch.Stream)
 	var ack *wire.Ack
 	answer := func(a *wire.Ack) {
@@ -69,11 +77,24 @@ func (st *stream) takeBatch(b []byte) {
 	st.stepMove(batch)
 }
 
+func (st *stream) takeLogBatch(batch *wire.Changes) {
+	n, answer := st.to.node, func(ack *wire.Ack) { st.acks.write(must(ack.MarshalVT())) }
+	ack := n.log.Take(batch, answer)
+	if ack != nil {
+		answer(ack)
+	}
+	if w := n.world; w.Trace != nil {
+		w.Logf("the disk of %s <- %s  %s", n.Name, st.from.Name, showBatch(batch, ack))
+	}
+}
+
 func (st *stream) takeAck(b []byte) {
 	if n, ack := st.from, new(wire.Ack); len(b) > 0 {
 		must(0, ack.UnmarshalVT(b))
 		n.touch(st.shard)
-		st.owedSince = 0
+		if isLog := n.world.logs[logID{st.shard, ack.Stream}] != nil; !isLog {
+			st.owedSince = 0
+		}
 		n.Owner.TakeAck(ack, n.Clock())
 	}
 }

@@ -31,6 +31,7 @@ type Config struct {
 	Zones           int           // machine i is in zone i mod Zones. With 0, each is in its own
 	Standbys        bool          // the controller proposes them. Otherwise a shard gets one only by a move
 	Latency, Jitter time.Duration // one way
+	Commit          time.Duration // about what a disk takes for one
 	Memory          int64
 	Limits          func(keyspace.Table) held.Limits
 	Lateness        time.Duration // owners are told that each request has waited so much longer than it has
@@ -67,6 +68,8 @@ type World struct {
 	Clients []*Client
 	Faults  []*Fault
 
+	Restored int // shards, from logs
+
 	// OnOrder and OnReport, unless nil, are shown what passes between searchers and owners, as it is sent.
 	OnOrder  func(to *Node, o *wire.Order)
 	OnReport func(from *Node, r *wire.Report)
@@ -80,6 +83,8 @@ type World struct {
 	feeds    []*feed
 	dialled  int
 	started  []*Node
+	disks    []*disk                       // by machine
+	logs     map[logID]map[int]folderState // likewise
 
 	settings int // how often the limits have been changed
 }
@@ -87,6 +92,7 @@ type World struct {
 // New starts a cluster with no clients.
 func New(config Config, random *rand.Rand, observer Observer) *World {
 	w := &World{Config: config, Rand: random, observer: observer, Nodes: make([]*Node, config.Nodes)}
+	w.disks, w.logs = make([]*disk, config.Nodes), map[logID]map[int]folderState{}
 	w.etcd.start(w)
 	for i := range w.Nodes {
 		w.startNode(i)
