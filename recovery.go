@@ -17,7 +17,7 @@ import (
 // So it ends with Prepare: until the cluster reopens, the transaction is then granted only what it holds.
 func WithRecovery() TxnOption { return func(t *Txn) { t.unshared().Recovery = true } }
 
-// Recover brings back a cluster that has lost prepared locks, as in a power cut. A database calls it at every start. It needs an admin.
+// Recover brings back a cluster that has lost prepared locks with their disks. A database calls it at every start. It needs an admin.
 //
 // If the cluster is open and has lost nothing, Recover returns at once, and does not call relock. If a silent node may still have the
 // locks, it waits up to a minute for that node. Otherwise it closes the cluster, calls relock, and reopens the cluster once that has

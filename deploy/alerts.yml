@@ -116,7 +116,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: '{{ $value }} shards have no owner, because no node in reach has their prepared locks. "rowlock status" names their holders. If those have restarted, run "rowlock close", the recovery of each database, and "rowlock reopen NAME".'
+          summary: '{{ $value }} shards have no owner, because no node in reach has their prepared locks. "rowlock status" names their holders. Start those. If they or their folders are gone, run "rowlock close", the recovery of each database, and "rowlock reopen NAME".'
 
       - alert: RowlockClusterClosed
         # A recovery that runs by itself takes seconds.

@@ -44,7 +44,7 @@ func TestTheManifestsCommandLinesMakeAClusterThatOutlastsAnUpdate(t *testing.T) 
 		return string(out)
 	}
 	// Go remembers its hosts file for 5 s, as a cluster's DNS would remember that a name did not exist.
-	eventually(t, "init has succeeded", func() bool { return kubectlExec(append([]string{"init"}, seeds...)...) != "" })
+	eventually(t, "init has succeeded", func() bool { return kubectlExec(append([]string{"init", "--fixed-coordinators"}, seeds...)...) != "" })
 	for _, p := range k.pods {
 		await(p, p.Readiness, http.StatusOK)
 	}

@@ -4,7 +4,7 @@
 - **Options.** Close only the lost shards, only some tables, or every shard. Have a recovery always close, or only after a proven loss. Keep the closure in each shard's record, or in one. Write prepared locks to disk.
 - **Choice.** One record closes every shard, each from a new epoch, and a name that changes with every further loss reopens it. `Recover` closes only once every holder has said that it has no copy, or a minute has passed.
 - **Deciding number.** In a model, giving up a shard before all others had closed lost a prepared lock within 250 runs, and a reopening without a name within 1,000. On real nodes a recovery takes 3.2 s, and a start that finds nothing lost 0.03 s.
-- **Status.** It stands. A log on disk is put off.
+- **Status.** It stands. Since [the log on disk](the-log-of-prepared-locks.md), it is needed only when folders or nodes are lost.
 
 *The code of what lost.* The model has no commit. The first `Relock`, which never ended beside a second one, is in 1187aca8. The other options were only reasoned about.
 

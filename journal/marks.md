@@ -4,7 +4,7 @@
 - **Options.** A mark that names two holders; one bit and a survey for the newest copy; the locks in etcd or at the keepers; a log on each holder's disk.
 - **Choice.** The mark. [The architecture](../docs/architecture.md#prepared-transactions) has its rules. If no holder is left, the shard grants nothing until [a database has recovered](../docs/operations.md#recover-prepared-locks).
 - **Deciding number.** In both faults rivals now get 0 of 64, and all 64 are attached with no operator. A shard's first `Prepare` takes 20 ms instead of 1.3, and later ones cost what they did.
-- **Status.** It stands. The log on disk is designed and not built.
+- **Status.** It stands. [The log on disk](the-log-of-prepared-locks.md) has since been built.
 
 *The code of what lost.* The trial's model and its patch were thrown away, and the other options were only reasoned about. Three first tries in the product are in ab12ebcd, and [are described below](#what-the-product-changed-in-the-design). All runs here were model-run.
 

@@ -52,7 +52,6 @@ spec:
             - --listen=[$(POD_IP)]:7400
             - --advertise=$(ROWLOCK_ADDR)
             - --join=rowlock-coordinator-0.$(DOMAIN):7400,rowlock-coordinator-1.$(DOMAIN):7400,rowlock-coordinator-2.$(DOMAIN):7400
-            - --scratch # its folder goes with the pod, so no full start may wait for it
             - --lock-memory=2GiB
             - --log-json
           ports:
@@ -81,7 +80,11 @@ spec:
             - {name: certs, mountPath: /etc/rowlock/certs, readOnly: true}
       volumes:
         - {name: certs, secret: {secretName: rowlock-node, defaultMode: 0440}}
-        - {name: data, emptyDir: {}} # an owner keeps nothing that it cannot learn again
+  volumeClaimTemplates: # for prepared locks. Never restore one from a snapshot: delete it, and the owner catches up
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 10Gi}}
 ---
 # The others must have room for the shards of those that leave.
 apiVersion: policy/v1

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"slices"
 	"syscall"
@@ -18,17 +19,22 @@ const pause = 2500 * time.Millisecond
 
 // The moments at which a process is trapped, each as a part of the statement that follows.
 const (
-	beforeWrite    = "set balance"
-	beforePrepare  = "prepare transaction"       // a transfer has validated, and has written nothing
-	beforeDecision = "decisions (attempt, work)" // its parts are prepared
-	afterDecision  = "commit prepared"           // it has committed at home, and nowhere else
+	beforeWrite        = "set balance"
+	beforePrepare      = "prepare transaction"       // a transfer has validated, and has written nothing
+	beforeDecision     = "decisions (attempt, work)" // its parts are prepared
+	afterDecision      = "commit prepared"           // it has committed at home, and nowhere else
+	afterLocksPrepared = "insert into undecided"
+	afterCommit        = "delete from undecided" // its locks are still prepared
 )
 
 // everyFault is one round.
 var everyFault = []string{
 	"pause the settlement", "kill a database", "kill an owner", "pause an owner", "pause a database",
-	"pause a writer", "pause undecided", "kill undecided", "kill decided", "kill the settlement", "cut the power",
+	"pause a writer", "pause undecided", "kill undecided", "kill decided", "kill the settlement", "cut the power", "lose the logs",
 }
+
+// everyPowerCut has one at each step of a settlement's two-phase commit.
+var everyPowerCut = []string{"cut the power unprepared", "cut the power with the locks prepared", "cut the power undecided", "cut the power", "cut the power committed"}
 
 // Each fault returns once what it harmed runs again.
 var faults = map[string]func(*harness, context.Context) error{
@@ -39,7 +45,6 @@ var faults = map[string]func(*harness, context.Context) error{
 	"pause when prepared":  trapped(0, syscall.SIGSTOP, beforeDecision, "with the settlement prepared, but not decided"),
 	"kill undecided":       trapped(0, syscall.SIGKILL, beforeDecision, "with the settlement prepared, but not decided"),
 	"kill decided":         trapped(1, syscall.SIGKILL, afterDecision, "with a transfer committed on one server of two"),
-	"cut the power":        (*harness).cutPower,
 	"kill an owner":        func(h *harness, ctx context.Context) error { return h.harmOwner(ctx, 0, syscall.SIGKILL) },
 	"pause an owner":       func(h *harness, ctx context.Context) error { return h.harmOwner(ctx, 1, syscall.SIGSTOP) },
 	"kill a database": func(h *harness, ctx context.Context) error {
@@ -54,6 +59,13 @@ var faults = map[string]func(*harness, context.Context) error{
 		h.postgres[2].Signal(syscall.SIGCONT)
 		return nil
 	},
+
+	"cut the power unprepared":              powerCut(beforeWrite, "with nothing prepared", false),
+	"cut the power with the locks prepared": powerCut(afterLocksPrepared, "with the settlement's locks prepared, and no server", false),
+	"cut the power undecided":               powerCut(beforeDecision, "with the settlement prepared, but not decided", false),
+	"cut the power":                         powerCut(afterDecision, "with the settlement committed on one server of three", false),
+	"cut the power committed":               powerCut(afterCommit, "with the settlement committed, and its locks not yet released", false),
+	"lose the logs":                         powerCut(afterDecision, "with the settlement committed on one server of three, and every lock node loses its log", true),
 }
 
 // trapped returns a fault that pauses or kills a clerk at one moment of its work.
@@ -74,24 +86,28 @@ func trapped(number int, signal syscall.Signal, before, moment string) func(*har
 	}
 }
 
-// cutPower kills the settlement's process between its two phases, with every lock node and every database.
-// The other processes stay, so their transfers are waiting when the nodes are back, before any recovery has begun.
-func (h *harness) cutPower(ctx context.Context) error {
-	p := h.processes[0]
-	_ = json.NewEncoder(p.input).Encode(trap{Before: afterDecision, Signal: syscall.SIGKILL})
-	if <-p.events != "trapped" {
-		return nil // it has failed, and so has the run
+// powerCut returns a fault that kills the settlement's process at one moment, with every lock node and every database.
+// The other processes stay, so their transfers are waiting when the nodes are back. Unless logs are lost, the cluster must be ready
+// before that process starts again, and so with nobody's recovery.
+func powerCut(before, moment string, losesLogs bool) func(*harness, context.Context) error {
+	return func(h *harness, ctx context.Context) error {
+		p := h.processes[0]
+		_ = json.NewEncoder(p.input).Encode(trap{Before: before, Signal: syscall.SIGKILL})
+		if <-p.events != "trapped" {
+			return nil // it has failed, and so has the run
+		}
+		<-p.events
+		h.say("the power is cut at process 0, the lock nodes and the databases, %s", moment)
+		if err := h.restartServers(ctx, losesLogs); err != nil {
+			return err
+		}
+		if h.cluster == nil {
+			return h.startClerk(ctx, 0)
+		} else if losesLogs {
+			return errors.Join(h.startClerk(ctx, 0), h.cluster.WaitReady(ctx))
+		}
+		return errors.Join(h.cluster.WaitReady(ctx), h.startClerk(ctx, 0))
 	}
-	<-p.events
-	h.say("the power is cut at process 0, the lock nodes and the databases, with the settlement committed on one server of three")
-	if err := h.restartServers(ctx); err != nil {
-		return err
-	}
-	if err := h.startClerk(ctx, 0); err != nil || h.cluster == nil {
-		return err
-	}
-	h.say("process 0 has locked the settlement's accounts again, and reopened the cluster")
-	return h.cluster.WaitReady(ctx)
 }
 
 // harmOwner kills or pauses the lock node that owns one database's accounts, until another has taken over.

@@ -14,9 +14,16 @@ import (
 	"rowlock/lab/suite"
 )
 
+func TestTheBooksBalanceThroughAPowerCutAtEachStepOfACommit(t *testing.T) {
+	suite.Long(t)
+	if r := audited(t, "", everyPowerCut...); !r.balanced() || r.completed == 0 || r.rolledBack == 0 {
+		t.Fatal(r)
+	}
+}
+
 // The settlement has committed on the treasury's server, and is only prepared on the other two. PostgreSQL has no lock left on
 // the first, so nothing but rowlock keeps a reader from seeing half of it.
-func TestNoRivalGetsAheadOfTheRecoveryAfterAPowerCut(t *testing.T) {
+func TestNoRivalGetsAheadOfTheRecoveryAfterAllLogsAreLost(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -43,7 +50,7 @@ func TestNoRivalGetsAheadOfTheRecoveryAfterAPowerCut(t *testing.T) {
 	}})
 	rival := open(watcher{})
 	_ = settler.Settle(life, "night", sc.Settled, interest)
-	check(t, s.restartServers(ctx))
+	check(t, s.restartServers(ctx, true))
 	var parts int
 	check(t, s.servers[1].QueryRow(ctx, "select count(*) from pg_prepared_xacts").Scan(&parts))
 	if parts != 1 {

@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -109,9 +111,15 @@ func (s *site) startCluster(ctx context.Context) error {
 }
 
 // restartServers kills every lock node and every database, and returns once the databases and the coordinators are back.
-func (s *site) restartServers(ctx context.Context) error {
+func (s *site) restartServers(ctx context.Context, losesLogs bool) error {
 	if s.cluster != nil {
-		if err := s.cluster.KillAll(); err != nil { // each starts again by itself
+		var err error
+		for i := range s.cluster.Nodes() {
+			if err = errors.Join(err, s.cluster.Signal(i, syscall.SIGSTOP)); losesLogs {
+				err = errors.Join(err, os.RemoveAll(s.cluster.PreparedLog(i)))
+			}
+		}
+		if err = errors.Join(err, s.cluster.KillAll()); err != nil { // each starts again by itself
 			return err
 		}
 	}

@@ -44,7 +44,7 @@ func TestMain(m *testing.M) {
 var quietKinds = []string{"slow-disks", "stall-disks", "stall-etcd", "lose-packets", "dead-port"}
 
 // preparedKinds stop so much of the cluster, for so long, that a short run says little on the other promises.
-var preparedKinds = []string{"isolate-holders", "kill-holders", "kill-coordinators", "cut-power", "stop-cluster", "close-cluster"}
+var preparedKinds = []string{"isolate-holders", "kill-holders", "kill-coordinators", "cut-power", "lose-logs", "stop-cluster", "close-cluster"}
 
 // keptIfFailed returns a folder for a run. The same seed does not give the same history twice, so one that broke a promise must not be lost.
 func keptIfFailed(t *testing.T) string {

@@ -33,14 +33,13 @@ func (r *run) runDatabase() (stop func()) {
 	return func() { cancel(); all.Wait() }
 }
 
-// noteRecovery requires a reason for a closure. Only the end of a process loses a copy of prepared locks.
+// noteRecovery requires a reason for a closure. Prepared locks are lost only with a folder, and so not in a power cut.
 func (r *run) noteRecovery() {
 	r.mu.Lock()
 	r.result.Recoveries++
-	hasRestarted := r.nodeStarts > r.Nodes
 	r.mu.Unlock()
-	if !hasRestarted && !r.closedByOperator.Load() {
-		r.problem("the cluster was closed, though no node has restarted")
+	if !r.hasLostFolder.Load() && !r.closedByOperator.Load() {
+		r.problem("the cluster was closed, though no node has lost its folder")
 	}
 }
 

@@ -65,7 +65,8 @@ var kinds = []kind{
 	{"isolate-holders", 4, anyNode, 500 * ms, 5000 * ms, (*run).isolateHolders},
 	{"kill-holders", 2, anyNode, 10 * ms, 2000 * ms, (*run).killHolders},
 	{"kill-coordinators", 2, anyNode, 10 * ms, 2000 * ms, (*run).killCoordinators},
-	{"cut-power", 1, anyNode, 10 * ms, 1000 * ms, (*run).cutPower},
+	{"cut-power", 2, anyNode, 10 * ms, 1000 * ms, (*run).cutPower},
+	{"lose-logs", 1, anyNode, 10 * ms, 1000 * ms, (*run).loseLogs},
 	{"stop-cluster", 1, anyNode, 10 * ms, 1000 * ms, (*run).stopCluster},
 	{"close-cluster", 2, anyNode, 10 * ms, 8000 * ms, (*run).closeCluster},
 }

@@ -64,13 +64,13 @@ func (r *run) isolateHolders(s step) error {
 	return r.hold(s, strings.Join(holders, ","), apart(holders, r.everyone())...)
 }
 
-func (r *run) killHolders(s step) error { return r.restartTogether(s, r.holders(s), os.Kill) }
+func (r *run) killHolders(s step) error { return r.restartTogether(s, r.holders(s), os.Kill, nil) }
 
 // killCoordinators ends the raft group, so that a new one must start.
 func (r *run) killCoordinators(s step) error {
 	voters := r.voters()
 	s.dice.Shuffle(len(voters), func(a, b int) { voters[a], voters[b] = voters[b], voters[a] })
-	return r.restartTogether(s, voters[:min(len(voters)/2+1, len(voters))], os.Kill)
+	return r.restartTogether(s, voters[:min(len(voters)/2+1, len(voters))], os.Kill, nil)
 }
 
 func (r *run) everyNode() (nodes []int) {
@@ -80,12 +80,23 @@ func (r *run) everyNode() (nodes []int) {
 	return nodes
 }
 
-func (r *run) cutPower(s step) error    { return r.restartTogether(s, r.everyNode(), os.Kill) }
-func (r *run) stopCluster(s step) error { return r.restartTogether(s, r.everyNode(), syscall.SIGTERM) }
+func (r *run) cutPower(s step) error { return r.restartTogether(s, r.everyNode(), os.Kill, nil) }
+func (r *run) stopCluster(s step) error {
+	return r.restartTogether(s, r.everyNode(), syscall.SIGTERM, nil)
+}
 
-// restartTogether sends the nodes a signal at once, and starts them again after all have ended.
+// loseLogs is a power cut after which one node's log of prepared locks is gone, or else every node's. Then the database must recover.
+func (r *run) loseLogs(s step) error {
+	lost := r.everyNode()
+	if s.dice.IntN(2) == 0 {
+		lost = []int{s.node}
+	}
+	return r.restartTogether(s, r.everyNode(), os.Kill, lost)
+}
+
+// restartTogether sends the nodes a signal at once, and starts them again after all have ended, some perhaps without their logs.
 // It waits for a node that has lost its disk to have caught up, since a full start needs the folders.
-func (r *run) restartTogether(s step, nodes []int, signal os.Signal) (err error) {
+func (r *run) restartTogether(s step, nodes []int, signal os.Signal, withoutLogs []int) (err error) {
 	r.awaitPrepared(s)
 	defer r.own("disks")()
 	slices.Sort(nodes)
@@ -98,6 +109,10 @@ func (r *run) restartTogether(s step, nodes []int, signal os.Signal) (err error)
 	}
 	for _, i := range nodes {
 		err = errors.Join(err, awaitEnd(r.ctx, r.cluster.Ended(i)))
+	}
+	for _, i := range withoutLogs {
+		r.hasLostFolder.Store(true)
+		err = errors.Join(err, os.RemoveAll(r.cluster.PreparedLog(i)))
 	}
 	workload.Sleep(r.ctx, s.length)
 	for _, i := range nodes {

@@ -77,6 +77,7 @@ func (r *run) loseDisk(s step, tamper func(dir string) error) error {
 			return nil
 		}
 	}
+	r.hasLostFolder.Store(true)
 	if err := r.restart(s, tamper); err != nil {
 		return err
 	}

@@ -68,13 +68,13 @@ type run struct {
 
 	stopDatabase     func()
 	closedByOperator atomic.Bool
+	hasLostFolder    atomic.Bool // or its log of prepared locks
 	hasPrepared      atomic.Bool // some client's Prepare has returned nil
 
-	mu         sync.Mutex
-	nodeStarts int
-	pids       map[string]int // of each host's latest process
-	second     Second
-	result     Result
+	mu     sync.Mutex
+	pids   map[string]int // of each host's latest process
+	second Second
+	result Result
 }
 
 func nodeName(i int) string { return "n" + strconv.Itoa(i) }
@@ -164,12 +164,7 @@ func (r *run) startCluster(setup local.Config, settings history.Settings) (err e
 	defer cancel()
 	setup.Binary, setup.Dir, setup.Env, setup.Nodes, setup.Shards, setup.Budget = r.Binary, r.Dir, r.Env, r.Nodes, r.Shards, r.Budget
 	setup.Zones = r.Zones
-	setup.Started = func(n local.Node) {
-		r.notePID(n.Name, n.PID)
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.nodeStarts++
-	}
+	setup.Started = func(n local.Node) { r.notePID(n.Name, n.PID) }
 	if r.cluster, err = local.Start(ctx, setup); err != nil {
 		return err
 	}

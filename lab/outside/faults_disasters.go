@@ -21,7 +21,7 @@ func blackout(disk string, swapped int) func(*world) {
 		for _, i := range w.r.Perm(len(w.coordinators))[:swapped] {
 			hosts, names = append(hosts, w.nodes[w.coordinators[i]]), names+" "+w.nodes[w.coordinators[i]].name
 		}
-		w.fault(Fault{Name: fmt.Sprintf("kill all nodes; folder %s for%s", disk, cmp.Or(names, " all")), All: true}, func() {
+		w.fault(Fault{Name: fmt.Sprintf("kill all nodes; folder %s for%s", disk, cmp.Or(names, " all")), All: true, Spares: disk == "same" || disk == "torn"}, func() {
 			kill(w.nodes...)
 			for _, h := range hosts {
 				w.swapFolder(h, disk)
@@ -37,7 +37,7 @@ func blackout(disk string, swapped int) func(*world) {
 }
 
 func stopAll(w *world) {
-	w.fault(Fault{Name: "SIGTERM to all nodes, and start them again", All: true}, func() {
+	w.fault(Fault{Name: "SIGTERM to all nodes, and start them again", All: true, Spares: true}, func() {
 		w.term(w.nodes...)
 		w.start(w.nodes...)
 		sleep(3 * sec)

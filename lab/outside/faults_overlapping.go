@@ -405,7 +405,7 @@ func amnesia(w *world) {
 
 // shutdown stops all nodes at nearly the same time, whether or not they have finished starting.
 func shutdown(w *world) {
-	w.fault(Fault{Name: "SIGTERM to all nodes, five times", All: true}, func() {
+	w.fault(Fault{Name: "SIGTERM to all nodes, five times", All: true, Spares: true}, func() {
 		for range 5 {
 			var all sync.WaitGroup
 			spread, t0 := pick(w.r, 1, 20*ms, 300*ms, 2*sec), now()

@@ -37,7 +37,7 @@ func powerLapsedNode(w *world) {
 }
 
 func powerAll(w *world) {
-	w.fault(Fault{Name: "all nodes lose power, one after another", All: true}, func() {
+	w.fault(Fault{Name: "all nodes lose power, one after another", All: true, Spares: true}, func() {
 		for _, n := range w.r.Perm(len(w.nodes)) {
 			w.nodes[n].powerOff()
 			w.swapFolder(w.nodes[n], "torn")

@@ -295,7 +295,7 @@ func (c Closure) began() int64 {
 	return t0
 }
 
-// checkClosures wants a fault that can have taken both holders of a shard, for each time that Recover found the cluster closed or closed it.
+// checkClosures wants a fault that can have taken both copies of a shard for good, for each time that Recover found the cluster closed or closed it.
 func checkClosures() {
 	for _, c := range rec.Closures {
 		caused := slices.ContainsFunc(rec.Faults, func(f Fault) bool {

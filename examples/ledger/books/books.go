@@ -128,7 +128,7 @@ func (b Books) debit(ctx context.Context, txn *rowlock.Txn, id, amount int64) (r
 // there are, rowlock soon holds them as one range for each server, and accounts above last stay free.
 //
 // Its locks are prepared under name before any server prepares. If the process dies after that, they stay until Settle is called again
-// with that name, also through a power cut (see [Books.Recover]). So no payment into those accounts gets ahead of the recovery.
+// with that name, also through a power cut or the loss of disks (see [Books.Recover]). So no payment into those accounts gets ahead of the recovery.
 // After an error they may stay too, so call it again.
 func (b Books) Settle(ctx context.Context, name string, last, interest int64) error {
 	if last < 0 || interest < 0 || interest > math.MaxInt64/max(last, 1) {

@@ -12,7 +12,7 @@ import (
 	"rowlock/examples/ledger/twophase"
 )
 
-// Recover must be called at every start. If rowlock has lost prepared locks, as in a power cut, it grants nothing in their shards.
+// Recover must be called at every start. If rowlock has lost prepared locks, as when disks fail in a power cut, it grants nothing in their shards.
 // Recover then locks the accounts of each undecided settlement again, and only afterwards lets other work in. Otherwise it does nothing.
 func (b Books) Recover(ctx context.Context) error {
 	return b.Locks.Recover(ctx, func(ctx context.Context) error {

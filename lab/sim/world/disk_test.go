@@ -1,0 +1,115 @@
+//go:build unix
+
+package world
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
+)
+
+// disksOfLog returns to how many disks the log of a shard's mark was sent.
+func (d *bed) disksOfLog(shard int) int {
+	return len(d.logs[logID{shard, d.etcd.shards[shard].Mark.Log}])
+}
+
+func TestDisksThatHangHoldUpOnlyPreparedTransactions(t *testing.T) {
+	t.Parallel()
+	d, home := newBedWithStandbys(), wire.Home("x", 64)
+	x := d.prepared(d.Clients[0], "x", home)
+	for _, n := range d.Nodes {
+		d.HarmDisk(n, true, 5*time.Second)
+	}
+	began, outcome := d.Now, errStillOut
+	x.lock(home, keyspace.Exclusive, 2, func(err error) { outcome = err })
+	for key, durable := range []bool{false, true} {
+		other := d.begin(d.Clients[1])
+		other.Durable = durable
+		d.take(other, home, 10+key, 20+key)
+	}
+	if took := d.Now - began; took > 20*time.Millisecond {
+		t.Errorf("a short transaction and a mirrored one have taken %v", took)
+	}
+	if d.run(4 * time.Second); outcome != errStillOut {
+		t.Fatalf("the prepared one's call has ended with %v, and no disk has it", outcome)
+	}
+	if d.run(2 * time.Second); outcome != nil {
+		t.Errorf("once the disks work, its call ends with %v", outcome)
+	}
+}
+
+func TestABadDiskIsLeftOutUntilItWorks(t *testing.T) {
+	t.Parallel()
+	for name, row := range map[string]struct {
+		holder int
+		hangs  bool
+	}{"the owner's hangs": {0, true}, "the owner's is full": {0, false}, "the standby's hangs": {1, true}, "the standby's is full": {1, false}} {
+		t.Run(name, func(t *testing.T) {
+			d, home := newBedWithStandbys(), wire.Home("x", 64)
+			x := d.prepared(d.Clients[0], "x", home)
+			d.HarmDisk(d.etcd.shards[home].holders[row.holder], row.hangs, 15*time.Second)
+			began := d.Now
+			if d.take(x, home, 2); d.Now-began > 500*time.Millisecond || d.disksOfLog(home) != 1 {
+				t.Errorf("a call has taken %v, and the log is on %d disks", d.Now-began, d.disksOfLog(home))
+			}
+			if d.run(14 * time.Second); d.disksOfLog(home) != 1 {
+				t.Error("the disk is taken in again while it is bad")
+			}
+			if d.run(12 * time.Second); d.disksOfLog(home) != 2 {
+				t.Error("the disk is not taken in again")
+			}
+		})
+	}
+}
+
+func TestALogDoesNotGrowWithKeysThatComeAndGo(t *testing.T) {
+	t.Parallel()
+	d, home := newBedWithStandbys(), wire.Home("x", 64)
+	x, keys := d.prepared(d.Clients[0], "x", home), make([]keyspace.Key, 1000)
+	await := func(c *holder.Call, invalid error) {
+		done := false
+		x.start(c, invalid, func(err error) { done = must(true, err) })
+		d.runUntil(func() bool { return done })
+	}
+	for range 300 {
+		for i := range keys {
+			keys[i] = keyspace.Int(d.Rand.Int64())
+		}
+		lock, rollback, before := new(holder.Call), new(holder.Call), x.Savepoint()
+		await(lock, lock.SetLock(64, keyspace.Table(home), keyspace.Exclusive, false, keys))
+		rollback.SetRollback(before)
+		await(rollback, nil)
+	}
+	d.run(time.Second)
+	stored := d.disks[d.etcd.shards[home].holders[0].machine].synced
+	if bytes := len(slices.Concat(slices.Collect(maps.Values(stored))...)); bytes > 600<<10 {
+		t.Errorf("after 2 MB of keys have come and gone, the disk has %d bytes", bytes)
+	}
+}
+
+// The standby hears of the kill, takes over, and frees the key, all before any disk has written a thing.
+func TestAKilledTransactionIsNotAttachedAfterItsKeyWasFree(t *testing.T) {
+	t.Parallel()
+	d, home := newBedWithStandbys(), wire.Home("x", 64)
+	x := d.prepared(d.Clients[0], "x", home)
+	for _, n := range d.Nodes {
+		d.HarmDisk(n, true, 5*time.Second)
+	}
+	first := d.etcd.shards[home].holders[0]
+	first.After(0, func() { first.Owner.Kill(deadlock.TxnID{Client: x.client.Holder.ID(), Seq: x.Seq}, "killed", first.Clock()) })
+	d.run(50 * time.Millisecond)
+	d.Restart(first, true, time.Second)
+	d.run(3 * time.Second)
+	wasFree := d.canTake(keyspace.Table(home), keyspace.Int(1))
+	d.StopAll(true, time.Second)
+	d.run(8 * time.Second)
+	if err := d.outcomeOf(d.begin(d.Clients[1]).attach, "x"); err == nil && wasFree {
+		t.Error("it is attached, though a rival has had its key")
+	}
+}
