@@ -1,0 +1,52 @@
+# Prepared locks outlive a power cut: one stream to two disks, named by the mark
+
+- **Problem.** After a power cut no rival got a prepared row, but every marked shard stayed closed until the database had locked its rows again. PostgreSQL and MySQL bring prepared transactions back by themselves.
+- **Options.** Each holder logs its own copy; or the owner sends one log to both disks. A slow disk costs its node the shard; or it is left out of a new log. bbolt; or etcd's `wal`.
+- **Choice.** One log, which is a stream like any other, and which the mark names. `log.go` in `internal/core/owner` has the owner's rules, and `go doc ./internal/node/preparedlog` the disks' and the proof.
+- **Deciding number.** With the sync taken out, the simulator fails within ten seeds. With it, 15,000 seeds restored 20,269 logs, and lost or revived nothing.
+- **Status.** It stands. A power cut of real machines is [a separate test](#what-was-not-tested-here).
+
+*The code of what lost.* The other designs were only reasoned about. All runs here were model-run.
+
+## Why not the design of the trial
+
+[The trial](marks.md#the-log-that-is-not-built) had each holder write its own copy, compare epochs and counts of changes, and treat a slow disk as a silent standby. Its model sent whole states. Real streams broke that in three places.
+
+| the trial's rule | what was wrong with it | instead |
+| --- | --- | --- |
+| The standby acknowledges once it has written. | A stream has one position. So a mirrored transaction behind a prepared one would wait for a disk. | The log is a second stream, which passes the standby's core by. |
+| The higher count of changes wins. | Each holder reads large images at its own pace, so two logs with the same count can differ. An old copy could beat a good one. | Both disks get the same batches. The position is then all that there is to compare. |
+| An owner with a slow disk hands the shard over. | It becomes the standby, and its disk is needed again. Two or three nodes have nobody else. | The owner begins a log without that disk, and tries it again every 10 s. |
+
+The mark has the log's number, so an old copy of any earlier log does not count at all. That leaves no rule for replacing an image: the old log stays until the keepers have saved a mark with the new one.
+Failovers, moves and new standbys never wait for a disk. They keep the mark's log, and the next owner begins another. The price is a second write and save before prepared transactions are answered again.
+
+## What the order of writes must be
+
+A transaction that comes back after its keys were free would be attached with a nil error. There are now four copies, two in memory and two on disk, and any can be the one that opens the shard.
+
+- **A branch enters the log only once the standby has it.** Otherwise a promoted standby lacks it, gives its keys away, and a power cut brings it back. That costs a round trip before the commit.
+- **A kill takes two steps.** All four copies first learn that the branch is to be killed. Only then is it condemned.
+- **A `Release` needs neither,** because its transaction has been decided.
+
+## What the simulator found
+
+Its disks forget what was not synced, hang, and fill up. After most power cuts one folder is emptied, damaged or replaced by an old copy. The oracle notes by itself to which disks each log was sent, and requires the shard back if one of them is sound.
+
+| seed | what happened | the fix |
+| --- | --- | --- |
+| 3000015309 | One folder was damaged, so the other was restored. It lacked an unanswered `Prepare`. Then a copy of the first folder was put back, and won the next comparison. I had seen this case, and taken it for too rare. | A node raises its log's position above all of earlier epochs before it restores that. |
+| 3000000956 | A node that had restored a log later claimed under another node's mark, and a released transaction came back. | It counts as a holder only for the mark whose log it has read. |
+| 3000000598 | An `Attach` that was searching all shards found a new, empty branch that no standby had yet, and made the others list it. Its loss then cost them their locks. The rules before the log allow this too. | A search does not show such a branch. |
+
+Seeds change their course with the core, so these no longer replay.
+
+## bbolt on a damaged file
+
+I had guessed that recovering from its panics would do. Among 600 random damages, one sent its cursor round a cycle for good, with its memory growing. bbolt has checksums only on its two roots.
+So a file that an earlier process has left is first walked once, to see that it is a tree and that no free page is in use. After that, 30,000 damages gave no hang and no wrong lock.
+bbolt never gives pages back either. The file is copied when under a quarter of it is in use.
+
+## What was not tested here
+
+Killing a process leaves its page cache. So on one machine only the simulator shows a missing sync. `lab/sim/testdata/log-without-fsync` takes the sync out of the real binary, for machines that can lose power.
