@@ -63,7 +63,7 @@ func (n *node) leave(ctx context.Context) {
 }
 
 // keepQuorum waits until etcd's quorum can spare this node, or until the deadline. The end of the quorum aborts every transaction.
-// That costs nothing if the nodes that stay have no clients and no locks, so a full stop is not held up.
+// That costs nothing if the nodes that stay have no clients and only prepared locks, so a full stop is not held up.
 func (n *node) keepQuorum(ctx context.Context, deadline time.Time) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -105,7 +105,7 @@ func (n *node) clearMarks(ctx context.Context, none struct{}) (struct{}, error) 
 func (n *node) othersAreInUse(ctx context.Context) bool {
 	return slices.ContainsFunc(n.newInspector().Status(ctx).Nodes, func(other api.NodeStatus) bool {
 		isStaying := other.Addr != n.self.Addr && !other.Draining
-		return isStaying && other.Stats != nil && other.Stats.Clients+other.Stats.Txns > other.Stats.Prepared
+		return isStaying && other.Stats != nil && other.Stats.InUse
 	})
 }
 

@@ -48,7 +48,7 @@ func (n *node) stats() api.Stats {
 		s.Memory, s.PeakMemory, s.Txns, s.Waiters, s.Clients = from.Memory, from.PeakMemory, from.Txns, from.Waiters, from.Clients
 		s.Calls, s.Waits, s.GapWaits, s.Deadlocks = from.Calls, from.Waits, from.GapWaits, from.Deadlocks
 		s.Probes, s.Refused, s.Reaped = from.Probes, from.Refused, from.Reaped
-		s.Prepared = from.Prepared
+		s.InUse = from.InUse
 		s.Outside, s.Yields, s.RequestTimes = from.Outside, from.Yields, a.Server.RequestTimes()
 		s.ClientsRefusing, s.ClientsBehind = from.ClientOverload.Refusing, from.ClientOverload.IsBehind
 		jams := a.Server.Jams()

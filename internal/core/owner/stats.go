@@ -47,7 +47,7 @@ type Stats struct {
 	Counts
 	Memory, PeakMemory     int64
 	Txns, Waiters, Clients int
-	Prepared               int          // of the transactions
+	InUse                  bool         // a client is connected, or a transaction is not prepared
 	Outside                int          // of the waiters, those that have yet to be admitted to their table
 	Shards                 []ShardStats // those that it serves
 	Overloaded             bool
@@ -104,7 +104,7 @@ func (o *Owner) Stats(now clock.Time) Stats {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	stats.Clients = len(o.clients)
+	stats.Clients, stats.InUse = len(o.clients), stats.InUse || len(o.sessions) > 0
 	return stats
 }
 
@@ -115,7 +115,7 @@ func (s *shard) addTo(stats *Stats) {
 	}
 	waiters, outside := s.locks.Waiters()
 	stats.Txns += s.txns()
-	stats.Prepared += len(s.handles)
+	stats.InUse = stats.InUse || s.txns() > len(s.handles)
 	stats.Waiters += waiters
 	stats.Outside += outside
 	if s.state == serving && s.o.leased(s.now) {

@@ -46,7 +46,7 @@ type Stats struct {
 	RequestTimes map[int64]int64 `json:"request_times_us"`
 
 	Shards     []ShardStats `json:"shards"`                // those that it serves
-	Prepared   int          `json:"prepared,omitempty"`    // of its Txns
+	InUse      bool         `json:"in_use,omitempty"`      // a client is connected, or a transaction is not prepared
 	LogFailure string       `json:"log_failure,omitempty"` // why it cannot write its log of prepared locks
 
 	CPUSeconds float64 `json:"cpu_seconds"` // user and system
