@@ -52,13 +52,15 @@ func (r *run) harmHolders(shard int) {
 	}
 }
 
-// cutPower stops every node at once. As a rule the folder of one is spoilt meanwhile.
+// cutPower stops every node at once. As a rule the folder of one is spoilt meanwhile, and sometimes all are.
 func (r *run) cutPower(unlucky *world.Node) {
 	d := r.Between(10*ms, time.Second)
 	r.StopAll(true, d)
 	r.After(d/2, func() {
-		if r.Nodes[unlucky.Machine()].Dead && !r.OneIn(3) {
-			r.SpoilFolder(unlucky)
+		for _, n := range oneOf(r.Rand, nil, []*world.Node{unlucky}, []*world.Node{unlucky}, r.Nodes) {
+			if r.Nodes[n.Machine()].Dead {
+				r.SpoilFolder(n)
+			}
 		}
 	})
 }
