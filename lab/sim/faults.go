@@ -162,7 +162,7 @@ func (r *run) harm(n *world.Node) {
 	if r.OneIn(2) {
 		r.Pause(&n.Process, r.faultLength())
 	} else {
-		r.Restart(n, r.OneIn(2), r.faultLength())
+		r.restart(n, r.faultLength())
 	}
 }
 

@@ -25,7 +25,7 @@ func (r *run) harmHolders(shard int) {
 	if r.OneIn(3) {
 		r.HarmDisk(first, r.OneIn(2), r.faultLength())
 	}
-	switch r.Rand.IntN(12) {
+	switch r.Rand.IntN(14) {
 	case 0, 1, 2, 3:
 		r.outlive(first)
 		soon(func() { r.outlive(second) })
@@ -41,14 +41,31 @@ func (r *run) harmHolders(shard int) {
 			}
 		})
 	case 7:
-		r.StopAll(r.OneIn(2), r.faultLength())
+		if r.StopAll(r.OneIn(2), r.faultLength()); r.OneIn(2) {
+			r.After(time.Millisecond, func() { r.spoilFolders(r.Nodes) })
+		}
 	case 8:
 		r.HarmDisk(second, r.OneIn(2), oneOf(r.Rand, r.faultLength(), 12*time.Second))
 	case 9: // one holder has the shard for a moment, and perhaps gives keys away
 		r.outlive(first)
 		r.After(r.Between(400*ms, time.Second), func() { r.cutPower(oneOf(r.Rand, first, second)) })
+	case 10, 11: // both are replaced by new machines
+		for _, n := range []*world.Node{first, second} {
+			if !n.Dead {
+				r.Restart(n, r.OneIn(2), r.faultLength())
+				r.LoseFolder(n)
+			}
+		}
 	default:
 		soon(func() { r.cutPower(first) })
+	}
+}
+
+// restart often spoils the folder of n, once any shard has a log.
+func (r *run) restart(n *world.Node, d time.Duration) {
+	wasDead := n.Dead
+	if r.Restart(n, r.OneIn(2), d); !wasDead && r.HasLogs() && r.OneIn(2) {
+		r.SpoilFolder(n)
 	}
 }
 
@@ -56,20 +73,23 @@ func (r *run) harmHolders(shard int) {
 func (r *run) cutPower(unlucky *world.Node) {
 	d := r.Between(10*ms, time.Second)
 	r.StopAll(true, d)
-	r.After(d/2, func() {
-		for _, n := range oneOf(r.Rand, nil, []*world.Node{unlucky}, []*world.Node{unlucky}, r.Nodes) {
-			if r.Nodes[n.Machine()].Dead {
-				r.SpoilFolder(n)
-			}
+	r.After(d/2, func() { r.spoilFolders(oneOf(r.Rand, nil, []*world.Node{unlucky}, []*world.Node{unlucky}, r.Nodes)) })
+}
+
+// spoilFolders spares the machines that are up.
+func (r *run) spoilFolders(nodes []*world.Node) {
+	for _, n := range nodes {
+		if r.Nodes[n.Machine()].Dead {
+			r.SpoilFolder(n)
 		}
-	})
+	}
 }
 
 // outlive keeps n away until it has been replaced. Its process mostly goes on.
 func (r *run) outlive(n *world.Node) {
 	switch d := r.Between(700*ms, 3*time.Second); r.Rand.IntN(4) {
 	case 0:
-		r.Restart(n, r.OneIn(2), d)
+		r.restart(n, d)
 	case 1:
 		r.Pause(&n.Process, d)
 	default:

@@ -153,9 +153,19 @@ func (w *World) HarmDisk(n *Node, hangs bool, d time.Duration) {
 }
 
 // SpoilFolder empties or damages the folder of a machine that is down, or puts an old copy in its place.
-// It does nothing if that would leave some log with an old copy and no sound one, which nobody could notice.
+// It does nothing that would leave some log with an old copy and no sound one, which nobody could notice.
 func (w *World) SpoilFolder(n *Node) {
-	d, becomes := w.disks[n.machine], []folderState{emptied, putBack}[w.Rand.IntN(2)]
+	if !w.spoil(n, []folderState{emptied, putBack}[w.Rand.IntN(2)]) {
+		w.LoseFolder(n)
+	}
+}
+
+// LoseFolder is SpoilFolder without old copies.
+func (w *World) LoseFolder(n *Node) { w.spoil(n, emptied) }
+
+// spoil reports whether it has.
+func (w *World) spoil(n *Node, becomes folderState) bool {
+	d := w.disks[n.machine]
 	var spoilt []map[int]folderState
 	for id, folders := range w.logs {
 		if folders[n.machine] == 0 || id.number < w.etcd.saved[id.shard].Mark.Log {
@@ -164,7 +174,7 @@ func (w *World) SpoilFolder(n *Node) {
 		after := maps.Clone(folders)
 		after[n.machine] = becomes
 		if states := slices.Collect(maps.Values(after)); slices.Contains(states, putBack) && !slices.Contains(states, sound) {
-			return
+			return false
 		}
 		spoilt = append(spoilt, folders)
 	}
@@ -184,7 +194,11 @@ func (w *World) SpoilFolder(n *Node) {
 		d.synced[key] = slices.Clone(d.synced[key])
 		d.synced[key][w.Rand.IntN(len(d.synced[key]))] ^= 1
 	}
+	return true
 }
+
+// HasLogs reports whether any owner has begun one.
+func (w *World) HasLogs() bool { return len(w.logs) > 0 }
 
 // OnSoundDisk reports whether the log of a shard's mark was sent to a folder that has not been spoilt since.
 func (w *World) OnSoundDisk(shard int) bool {

@@ -102,7 +102,9 @@ func TestAKilledTransactionIsNotAttachedAfterItsKeyWasFree(t *testing.T) {
 		d.HarmDisk(n, true, 5*time.Second)
 	}
 	first := d.etcd.shards[home].holders[0]
-	first.After(0, func() { first.Owner.Kill(deadlock.TxnID{Client: x.client.Holder.ID(), Seq: x.Seq}, "killed", first.Clock()) })
+	first.After(0, func() {
+		first.Owner.Kill(deadlock.TxnID{Client: x.client.Holder.ID(), Seq: x.Seq}, "killed", first.Clock())
+	})
 	d.run(50 * time.Millisecond)
 	d.Restart(first, true, time.Second)
 	d.run(3 * time.Second)
