@@ -13,10 +13,14 @@ import (
 
 func newQuickBed(seed uint64) *bed {
 	d := newBed(seed, time.Millisecond)
+	d.quicken(seed)
+	return d
+}
+
+func (d *bed) quicken(seed uint64) {
 	d.SetLease(lease.Min)
 	d.nameStandbys()
 	d.run(time.Duration(seed) * 7 * time.Millisecond) // another point between two renewals
-	return d
 }
 
 // awayFor returns how long a new transaction of c waits for a key of shard 0.
@@ -42,11 +46,13 @@ func TestUnderAQuickLeaseLostShardsAreBackInTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(4) {
-				d := newQuickBed(seed)
-				client, settlement := d.Clients[2], d.settle(0)
+				d := newBed(seed, time.Millisecond)
+				client := d.Clients[2]
 				if c.oneLink {
-					client = d.clientOfOnly(0)
+					client = d.clientOfOnly(0) // it is idle from before the lease is quick
 				}
+				d.quicken(seed)
+				settlement := d.settle(0)
 				c.fail(d, d.etcd.shards[0].owner.node)
 				if away := d.awayFor(client); away > c.within || settlement.Cause() != nil {
 					t.Errorf("seed %d: the shard was away for %v, and the settlement has ended with %v", seed, away, settlement.Cause())
@@ -121,6 +127,22 @@ func TestAClientsPauseDoesNotEndAQuickLease(t *testing.T) {
 	d.run(100 * time.Microsecond)
 	d.Pause(&client.Process, 150*time.Millisecond)
 	if d.run(time.Second); !d.etcd.shards[0].owner.node.grantee.Quick() {
+		t.Error("the owner has fallen back")
+	}
+}
+
+func TestASlowWelcomeDoesNotEndAQuickLease(t *testing.T) {
+	t.Parallel()
+	d := newQuickBed(1)
+	owner := d.etcd.shards[0].owner.node
+	for key := range 8 {
+		client := d.AddClient(holder.DefaultLease, owner.Name)
+		d.run(time.Duration(key) * 400 * time.Microsecond) // some HELLO is under way
+		d.Pause(&client.Process, 30*time.Millisecond)
+		d.run(50 * time.Millisecond)
+		d.take(d.begin(client), 0, key)
+	}
+	if d.run(time.Second); !owner.grantee.Quick() {
 		t.Error("the owner has fallen back")
 	}
 }
