@@ -323,6 +323,16 @@ func TestANodeThatKeepsStandingStillIsLeftWithoutShards(t *testing.T) {
 	}
 }
 
+func TestANodeWithShortStallsSecondsApartIsSick(t *testing.T) {
+	for stall, period := range map[time.Duration]time.Duration{350 * ms: 2 * time.Second, 500 * ms: 5 * time.Second} {
+		c := newClinic(1, 6, 1)
+		c.ailments[5] = stalling(stall, period)
+		if took := c.relief(5); took > 5*period {
+			t.Errorf("with a stall of %v in every %v, relief took %v", stall, period, took)
+		}
+	}
+}
+
 func TestANewControllerKeepsASickNodeEmpty(t *testing.T) {
 	c := newClinic(1, 6, 1)
 	c.ailments[5] = delayed(30 * ms)

@@ -13,7 +13,7 @@
 //  2. A node is compared with its peers: the nodes of its zone that are nearest to it in load. So nobody is sick where all are slow.
 //  3. A node's excess is the delay that its late probes add to the mean probe, beyond three times what its peers' do.
 //     An observer is sure of a node whose excess is 2 ms, if probes came late throughout the last 4 s (observer.go).
-//  4. A node that stands still for 0.7 s loses its shards anyway. An observer is sure of it the second time.
+//  4. A stall delays only one probe, so stalls are counted over a longer time. Two long ones, or three short ones, make an observer sure (stalls.go).
 //  5. All observers probe the few worst suspects of any of them far more often. So a calm cluster is probed seldom (pace.go).
 //  6. A node is sick once most of the other grantors are sure of it (ward.go).
 //  7. Its own work excuses it: while it has only just become crowded; if its probes queue, and it uses all its cores or no node

@@ -29,9 +29,6 @@ const (
 	rare = 0.05
 	// mostPeers are enough that a few sick ones do not hide each other, and few enough that a busy node is compared with busy ones.
 	mostPeers = 12
-
-	// stallFrom is how long an owner can stand still before it is overdue.
-	stallFrom = 700 * time.Millisecond
 )
 
 // A Node is what an Observer is told of another.
@@ -61,11 +58,11 @@ type Observer struct {
 
 type observed struct {
 	Node
-	listed  clock.Time // when a Review last had it
-	ring    [slots]slot
-	stalls  [2]clock.Time // when the latest two ended, the earlier first, or 0
-	recent  tally         // of the window, as of the latest Review
-	lateIn  [steps]int    // likewise, in how many slots a probe was that late
+	listed clock.Time // when a Review last had it
+	ring   [slots]slot
+	stalls
+	recent  tally      // of the window, as of the latest Review
+	lateIn  [steps]int // likewise, in how many slots a probe was that late
 	nextGap time.Duration
 }
 
@@ -102,9 +99,7 @@ func (o *Observer) Note(addr string, took time.Duration, now clock.Time) {
 	for step := 0; step < steps && late >= firstStep<<step; step++ {
 		s.late[step]++
 	}
-	if late >= stallFrom {
-		n.stalls = [2]clock.Time{n.stalls[1], now}
-	}
+	n.noteStall(late, now)
 }
 
 // Review is told the other nodes, and what the other observers have found. It returns what this one finds, and sets the pace of the probes.
@@ -173,8 +168,9 @@ func (o *Observer) reviewZone(zone []*observed, everywhere [steps]float64, now c
 		for step := 0; step < steps && len(peers) < len(o.nodes)-1; step++ { // a few peers may miss a rare delay that all nodes have
 			usual[step] = max(usual[step], min(everywhere[step], rare))
 		}
-		if f := n.compare(usual); !f.Sure && n.stallsAlone(peers, now) {
-			findings = append(findings, record.Finding{Addr: n.Addr, Sure: true, Excess: f.Excess, By: stallFrom, Lost: true})
+		f := n.compare(usual)
+		if by := o.keepsStalling(n, peers, now); by > 0 && !f.Sure {
+			findings = append(findings, record.Finding{Addr: n.Addr, Sure: true, Excess: f.Excess, By: by, Lost: true})
 		} else if f.Excess >= suspectExcess {
 			findings = append(findings, f)
 		}
@@ -226,16 +222,4 @@ func (n *observed) compare(usual [steps]float64) (found record.Finding) {
 		}
 	}
 	return found
-}
-
-// stallsAlone is rule 4. If many have just stood still, the fault is the network's or the observer's.
-func (n *observed) stallsAlone(peers []*observed, now clock.Time) bool {
-	within := func(t clock.Time, d time.Duration) bool { return t != 0 && now.Sub(t) < d }
-	stalled := 0
-	for _, peer := range peers {
-		if within(peer.stalls[1], firstWait) {
-			stalled++
-		}
-	}
-	return within(n.stalls[1], window) && within(n.stalls[0], longestWait) && stalled <= len(peers)/4
 }

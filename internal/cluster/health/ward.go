@@ -183,8 +183,8 @@ func (w *Ward) noteFlights(from *patient, loads map[uint32]float64, now clock.Ti
 }
 
 func describe(f record.Finding) string {
-	if f.By >= stallFrom {
-		return fmt.Sprintf("it has stood still for %v or more, twice in a few minutes", f.By)
+	if f.By >= shortStall {
+		return fmt.Sprintf("it keeps falling silent for %v or more", f.By)
 	}
 	return fmt.Sprintf("%.0f%% of its answers came %v late or more, and %.0f%% of other nodes'", 100*f.Share, f.By, 100*f.Usual)
 }
