@@ -4,7 +4,7 @@
 - **Options.** Spin in the node, in each client's reader, in its callers, or in a few goroutines for the whole process; always, or by evidence. Shorter time slices; less garbage.
 - **Choice.** A busy node spins, and a busy client process has up to three *lookouts*. Both are on by default, and stop when others want their cores.
 - **Deciding number.** The p99 is 1.16 ms, against 3.09 at ae9974d2. The median is a third of what it was.
-- **Status.** It stands. **The aim for CPU is missed:** a transaction takes a sixth more than it did. Without spinning it takes a fifth less, and the p99 is 2.0 ms.
+- **Status.** It stands, but [a spinner that loses its core no longer rests](thin-clients.md#lookouts-gave-up). **The aim for CPU is missed:** a transaction takes a sixth more than it did. Without spinning it takes a fifth less, and the p99 is 2.0 ms.
 
 *The code of what lost.* [ways-to-spin.patch](figures/ways-to-spin.patch) has the variants behind environment variables, for 5ab87f53. [one-read-for-each-look.patch](figures/one-read-for-each-look.patch) and [the stamps](figures/stamps-at-each-hop.patch) are for 3c0ddd99.
 

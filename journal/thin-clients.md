@@ -1,7 +1,82 @@
 # Thin clients
 
-- **Problem.** With 200 clients the night's p99 was 5 ms, where four have 1.1.
-- **Options.** Fewer packets, fewer hand-offs, less garbage, and other rules for spinning.
-- **Choice.** [`ReleaseLater`](release-later.md), [callers that lead](leading-callers.md), and packed keys that make no garbage.
-- **Deciding number.** A short transaction's garbage falls from 730 bytes to 545, with its generator's.
-- **Status.** The rules for spinning are being measured.
+- **Problem.** With 200 clients the night's p99 was 5 ms, where four have 1.1. One process at 100,000 a second had 7 to 85 ms. A node spent 22 µs on a thin client's transaction, and the client about 100.
+- **Options.** Other rules for spinning, and for a node's further threads; spinners that move to idle cores; fewer packets, hand-offs and collections.
+- **Choice.** Only the share of idle cores says whether to spin. A node adds threads one at a time, and keeps Go's monitor asleep. Clients have [`ReleaseLater`](release-later.md), [callers that lead](leading-callers.md), and less garbage.
+- **Deciding number.** With 200 clients the median falls from 1.3 ms to 0.48, and the p99 from 5.1 to 2.4, once lookouts no longer give up.
+- **Status.** It stands. **The goals for CPU are missed.** [What is left](#what-stands-in-the-way) is packets and cold caches.
+
+*The code of what lost.* [thin-clients.patch](figures/thin-clients.patch), for d968e9c8 with `ReleaseLater`, has the variants behind environment variables, and the counters.
+
+All runs are model-run. Those with 200 clients or 100,000 a second had a 32-core AMD EPYC virtual machine to themselves, and lasted 2.5 to 3 s unless they say otherwise. The rest had six cores of a busy one.
+
+    rowlock bench night --no-day --clients 200                                              # with --rows in proportion to --duration
+    rowlock bench night --no-day --tables 3 --nodes 8 --key-skew 0.3 --rate 100000
+    rowlock bench uniform --nodes 1 --clients 200 --callers 400 --server-cores 5 --generator-cores 6-12
+
+## Where the time went
+
+| for a transaction, at b8a2a260 | | floor | where |
+| --- | --- | --- | --- |
+| night with 200 clients: p50 and p99, ms | 1.3, 5.1 | 0.07, 0.3 | The generator began 0.2 and 2.3 ms late. Its threads waited 140 µs for cores, in three wake-ups, while half the cores stood idle |
+| a full node's CPU, µs | 20 to 28 | 18.5 | sends 50%, reads 13%, epoll 4%, locking 10% |
+| its clients', µs | 90 to 120 | 19 | sends 20 to 30%, reading 22%, Go's scheduler 8 to 15%, the holder 13%, ticks 4% |
+
+The floor for CPU is an echo in C with the same frames, in one run on the six cores, where rowlock's node took 20 to 29 µs. It had taken 12 on another day, beside rowlock's 22.
+
+## Lookouts gave up
+
+With 200 clients it made no difference whether clients might spin. With the nodes pinned to other cores than the generator, the median was 0.46 ms. So something turned lookouts off when the two shared a machine.
+A count showed that *crowding* did, in nineteen reviews of twenty. That was [the rule](spinning.md#when-it-stops) by which a spinner rests once it has lost its core too often.
+A trace of the scheduler showed who took the cores: the nodes' threads, which Linux woke there though others stood idle. Without lookouts there are more such wake-ups, so each new try failed too.
+
+| 200 clients, runs without a stall | p50, µs | p99, ms | CPU of nodes + generator, µs |
+| --- | --- | --- | --- |
+| as it was | 1,271, 1,319, 1,463 | 5.1, 5.1, 6.5 | 128 + 256 |
+| nothing spins | 1,655 | 6.4 | 141 + 272 |
+| a spinner that has lost its core moves to an idle one | 1,327 | 5.2 | 139 + 259 |
+| no rule of crowding (**kept**) | 447, 473, 489 | 2.9, 2.5, 2.3 | 131 + 250 |
+| that, and a node's wake-ups go through a second wait, which Linux does not pull to the sender's core | 489 | 2.7 | 132 + 250 |
+| that, and a node has at most two threads | 483, 471 | 3.3, 2.9 | 112 + 247 |
+| at most three, and five lookouts | 365, 393 | 2.5, 2.0 | 117 + 287 |
+| a node's further threads spin on while they find work | 635, 671 | 5.6, 5.2 | 387 + 258 |
+
+The night with four clients stayed at 1.1 ms. So the rule has gone, and the gauge of idle cores decides alone. It also stopped a spinner whose host was short of cores. We have no run that shows whether that helped.
+
+**Fewer threads cost less, and none is too few.** With one thread the busiest node was full, and the p99 was 9 ms. Without a limit, each turn that found eight links in line woke another thread, though the last had yet to arrive.
+A node now takes one for every eight in line. On two cores that cost 26.5, 25.6 and 29.1 µs against 28.4, 28.5 and 27.1.
+
+**Where spinning does not gain.** Four nodes that share few cores with a client went on spinning while one core stood idle. They now begin at 40% and stop under 25%, where it was 30 and 15.
+With one client on six cores they took 59 to 69 µs a transaction in four runs, against 63 to 101, and the p99 was noise either way. Later runs had up to 84, so they still try it now and then.
+A node that was pinned to one core after its start spun there too, at 860 µs a payment, and no longer does.
+
+## Go's monitor thread, again
+
+A poller that seldom has a millisecond of work never yields. After 10 ms Go takes it to be hogging, and takes its processor away in its next `epoll_wait`. The monitor then wakes every 20 µs for a while.
+The poller now yields every 5 ms. In a trial with 4 ms, four nodes on three cores at 10,000 a second took 109, 110 and 115 µs a transaction, against 130, 132 and 144.
+
+## Collections
+
+At 100,000 a second the p99 is 2.3 ms without collections in the generator. Each takes 6 to 17 ms, of which 0.5 to 4 pass in stopping 32 threads, and those of b8a2a260 came every 1.4 s. So they touch about 1% of the transactions, and the p99 falls on either side.
+After a pile, such as that of a cold start, there is more to mark, and one took 59 ms.
+A call now uses its packed keys again. That takes the garbage from 730 bytes a transaction to 530, and the collections to one in 2 s. The client's part of what is left is its `Txn`, of about 180 bytes.
+
+## The calm nights with a p99 of 43 and 102 ms
+
+In a run of 5 s, one stall of 90 ms is enough for the first. We did not have those two runs, but saw about thirty like them. In nearly all, most of the slowest 1% lay in one episode. There are three causes, and one thing that makes each worse.
+
+| | how it shows |
+| --- | --- |
+| The host takes cores away. | Two nights had 19 and 11 ms with `stolen_cores` of 3, and the other ten 1.0 to 1.4 ms with none. |
+| A collection, in a node or in the generator, on cores that are nearly full. | Of two episodes that we profiled, one began with an owner's and then another node's, and the other had the generator's. |
+| With over 64 links, an owner takes a stall for [a crowd](one-core-owner.md), and paces new transactions for about a second. | We infer this from a plateau of 16 to 25 ms with no lateness, which went once the warm-up outlasted the connecting of the clients. |
+
+**A pile is slow because its memory is new.** Each waiting transaction has a goroutine, a stack and a call, and a first touch of a page takes 2.5 µs or more. In an episode, page faults were up to a third of the generator's time.
+After we stopped the generator for 20 ms, the slowest transaction took 39, 30 and 57 ms. With 100 MiB touched beforehand it took 29, 27 and 28. Without admission's window it took 38, 37 and 34, so that was a wrong guess.
+
+## What stands in the way
+
+- **The node is within a third of the echo.** It reads and writes 1.5 packets for a transaction, and the kernel has 70% of its time. Only fewer packets would help.
+- **The client's profile is flat.** No function has 4%. With 200 clients in a process every structure is cold when it is needed, and its sends alone cost what the whole client in C does.
+  Letting two callers share a write gave 95 and 85 µs against 87 and 97. One reader for all the clients of a process was not built: only benchmarks have hundreds in one.
+- **200 real processes do not fit 32 cores** at 40,000 a second. Each wakes five times for a transaction, and took 550 to 580 µs, before callers led.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,9 +15,13 @@ import (
 )
 
 // A spinner's core does not look idle, so Linux packs other threads on the rest, and the spinner never meets them.
-// So it spins only while a share of the other cores that it may use stand idle.
+// So it spins only while a share of the other cores that it may use stand idle. That it loses its own core now and then is no reason to stop:
+// sleepers lose more by that, and wake onto the same cores. See journal/thin-clients.md.
 const (
-	idleToBegin, idleToGoOn = 0.3, 0.15
+	// With less to spare, four nodes kept half of eight cores, and the p99 was no better for it.
+	idleToBegin, idleToGoOn = 0.4, 0.25
+	// A process spins on at most one core in so many. With fewer, a container's quota may be less than the one that it would fill.
+	coresPerSpinner = 4
 
 	idleEvery     = 200 * time.Millisecond // the kernel counts in hundredths of a second
 	afterShortage = 2 * time.Second
@@ -42,6 +47,9 @@ func (g *idleGauge) areEnough(now clock.Time) bool {
 			_ = unix.SchedGetaffinity(0, &allowed) // after either failure, no core counts
 			stat, _ := os.ReadFile("/proc/stat")
 			idle, cores := idleTime(string(stat), &allowed)
+			if runtime.GOMAXPROCS(0) < coresPerSpinner {
+				cores = 0
+			}
 			g.note(idle, cores, clock.Now())
 		}()
 	}
@@ -53,7 +61,7 @@ func (g *idleGauge) note(idle time.Duration, cores int, now clock.Time) {
 	if were {
 		share = idleToGoOn
 	}
-	enough := g.read != 0 && cores > 0 && float64(idle-g.idle) >= share*float64(cores-1)*float64(now-g.read)
+	enough := g.read != 0 && cores >= coresPerSpinner && float64(idle-g.idle) >= share*float64(cores-1)*float64(now-g.read)
 	if were && !enough {
 		pause = afterShortage
 	}

@@ -121,7 +121,7 @@ func TestNoReplyGoesUnnoticedAsLookoutsComeAndGo(t *testing.T) {
 		// In some rounds nobody looks, so that a reply is unread when the watch ends.
 		for g, count := range counts {
 			for round%3 > 0 && count.Load() < before[g]+3 {
-				w.standShift(make([]crowding, round%3))
+				w.standShift(round % 3)
 			}
 		}
 		end()
@@ -155,7 +155,7 @@ func TestAGroupClosesDuringAWatch(t *testing.T) {
 	defer looking.Wait()
 	looking.Go(func() {
 		for !closed.Load() {
-			w.standShift(make([]crowding, 1))
+			w.standShift(1)
 		}
 	})
 	g := newGroup(t)

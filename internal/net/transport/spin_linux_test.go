@@ -42,53 +42,8 @@ func TestANodeSpinsOnlyWhileWaitsAreShortAndCoresAreFree(t *testing.T) {
 	if wait(30, 0); !s.spin(finds) {
 		t.Error("it does not spin again once waits are short")
 	}
-	if s.core.until = math.MaxInt64; s.spin(finds) {
-		t.Error("it spins on a crowded core")
-	}
-	s.core.until = 0
 	if setIdleCores(t, false); s.spin(finds) {
 		t.Error("it spins on a busy machine")
-	}
-}
-
-func TestASpinnerRestsIfItLosesItsCoreTooOften(t *testing.T) {
-	const look = 10 * time.Microsecond
-	for name, c := range map[string]struct {
-		away, every time.Duration
-		rests       bool
-	}{
-		"threads that pass by":       {200 * time.Microsecond, time.Millisecond, false},
-		"a collection now and then":  {5 * time.Millisecond, 500 * time.Millisecond, false},
-		"another spinner":            {100 * time.Microsecond, 100 * time.Microsecond, true},
-		"a thread that never sleeps": {3 * time.Millisecond, look, true},
-		"a host that is short":       {4 * time.Millisecond, 30 * time.Millisecond, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var core crowding
-			var rested time.Duration
-			now := clock.Time(1)
-			pass := func(took time.Duration) {
-				now = now.Add(took)
-				if core.note(took, now); core.isCrowded(now) {
-					rested, now = rested+core.until.Sub(now), core.until
-				}
-			}
-			for now < clock.Time(time.Minute) {
-				for range c.every / look {
-					pass(look)
-				}
-				pass(c.away)
-			}
-			if share := float64(rested) / float64(now); c.rests && share < 0.95 || !c.rests && share > 0 {
-				t.Errorf("it rested for %.1f%% of the time", 100*share)
-			}
-			for range time.Second / look {
-				pass(look)
-			}
-			if pass(time.Second); core.rest != leastRest {
-				t.Errorf("after a second to itself, one pause makes it rest for %v", core.rest)
-			}
-		})
 	}
 }
 
@@ -99,11 +54,21 @@ func TestSpinningBeginsWithManyIdleCoresAndEndsWithFew(t *testing.T) {
 	for i, step := range []struct {
 		idleCores time.Duration
 		enough    bool
-	}{{10, false}, {2, false}, {4, true}, {2, true}, {1, false}, {2, false}, {4, true}} {
+	}{{10, false}, {3, false}, {5, true}, {3, true}, {2, false}, {3, false}, {5, true}} {
 		now, idle = now.Add(time.Second), idle+step.idleCores*time.Second
 		if g.note(idle, cores, now); g.enough.Load() != step.enough {
 			t.Errorf("reading %d, of %d idle cores: enough is %v", i, step.idleCores, !step.enough)
 		}
+	}
+}
+
+func TestAProcessThatIsConfinedToOneCoreStopsSpinning(t *testing.T) {
+	var g idleGauge
+	g.note(0, 8, clock.Time(time.Second))
+	g.note(8*time.Second, 8, clock.Time(2*time.Second))
+	began := g.enough.Load()
+	if g.note(9*time.Second, 1, clock.Time(3*time.Second)); !began || g.enough.Load() {
+		t.Errorf("it spun on eight cores: %v; and on one: %v", began, g.enough.Load())
 	}
 }
 
