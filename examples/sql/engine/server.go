@@ -38,7 +38,7 @@ func Serve(listener net.Listener, config Config) error {
 	logrus.SetLevel(logrus.ErrorLevel) // or every error that a client gets is logged too
 	engine := sqle.NewDefault(provider{})
 	engine.Analyzer.ExecBuilder.PriorityBuilder = planWatcher{}
-	engine.Analyzer.Catalog.RegisterFunction(sql.NewEmptyContext(), lockShareFunction)
+	engine.Analyzer.Catalog.RegisterFunction(sql.NewEmptyContext(), lockShareFunction, lockTimeFunction)
 	// go-mysql-server allows a timeout of only 1 s, and would accept any level of isolation.
 	both := sql.GetMysqlScope(sql.SystemVariableScope_Both)
 	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{

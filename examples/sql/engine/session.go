@@ -190,3 +190,8 @@ var lockShareFunction = sql.NewFunction0("lock_share", func(ctx *sql.Context) sq
 	s := sessionOf(ctx)
 	return expression.NewLiteral(float64(s.locking.Spent)/float64(max(s.spent, 1)), types.Float64)
 })
+
+// lock_microseconds() is that time itself.
+var lockTimeFunction = sql.NewFunction0("lock_microseconds", func(ctx *sql.Context) sql.Expression {
+	return expression.NewLiteral(sessionOf(ctx).locking.Spent.Microseconds(), types.Int64)
+})
