@@ -100,14 +100,10 @@ func (s *Store) admit(cluster string) error {
 
 func (c *caller) Commit(commit Commit, _ *bool) error {
 	s := c.store
-	batch := s.db.NewBatch()
-	defer batch.Close()
-	for _, w := range commit.Writes { // a batch without an index has no errors
-		if key := []byte(dataPrefix + w.Key); w.Value == "" {
-			_ = batch.Delete(key, nil)
-		} else {
-			_ = batch.Set(key, []byte(w.Value), nil)
-		}
+	apply, discard, err := s.prepareWrites(commit.Writes)
+	defer discard()
+	if err != nil {
+		return err
 	}
 
 	gate := s.commits.RLocker()
@@ -120,7 +116,7 @@ func (c *caller) Commit(commit Commit, _ *bool) error {
 	if err := s.check(commit); err != nil {
 		return err
 	}
-	return batch.Commit(&pebble.WriteOptions{Sync: !batch.Empty()})
+	return apply()
 }
 
 func (s *Store) check(commit Commit) error {

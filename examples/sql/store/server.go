@@ -23,6 +23,8 @@ const (
 // A Store serves one folder.
 type Store struct {
 	db       *pebble.DB
+	dir      string
+	options  *pebble.Options
 	latches  latches
 	commits  sync.RWMutex // see Commit.Alone
 	counters sync.Mutex
@@ -35,8 +37,12 @@ func open(dir string, options *pebble.Options) (*Store, error) {
 	options.CacheSize, options.MemTableSize = 512<<20, 64<<20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // an insert looks for keys that are absent
 	options.Logger = errorsOnly{pebble.DefaultLogger}
+	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
-	return &Store{db: db}, err
+	if files := options.FS.PathJoin(dir, incoming); err == nil {
+		err = errors.Join(options.FS.RemoveAll(files), options.FS.MkdirAll(files, 0o755))
+	}
+	return &Store{db: db, dir: dir, options: options}, err
 }
 
 type errorsOnly struct{ pebble.Logger }
