@@ -110,14 +110,13 @@ func (s *session) commit(ctx *sql.Context) error {
 	t := s.current()
 	defer s.rollback()
 	var commit store.Commit
-	for key, value := range t.writes.Scan {
-		commit.Writes = append(commit.Writes, store.Entry{Key: key, Value: value})
+	for key := range t.writes.Scan {
 		commit.Alone = commit.Alone || strings.HasPrefix(key, catalogPrefix)
 	}
 	for _, written := range t.written {
 		commit.Unchanged = append(commit.Unchanged, written.stored)
 	}
-	return mysqlError(t.locks.Commit(ctx, commit))
+	return mysqlError(t.locks.Commit(ctx, commit, t.writes))
 }
 
 func (s *session) rollback() {

@@ -100,41 +100,48 @@ func (s *Store) admit(cluster string) error {
 
 func (c *caller) Commit(commit Commit, _ *bool) error {
 	s := c.store
-	apply, discard, err := s.prepareWrites(commit.Writes)
-	defer discard()
-	if err != nil {
+	if commit.Part > 0 || commit.More {
+		if err := c.takePart(commit); err != nil || commit.More {
+			return err
+		}
+		defer c.dropParts()
+		return s.commit(commit, c.parts.claims, c.parts.apply)
+	}
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	set, remove := func(key, value []byte) error { return batch.Set(key, value, nil) }, func(key []byte) error { return batch.Delete(key, nil) }
+	if err := writeAll(commit.Writes, set, remove); err != nil {
 		return err
 	}
+	return s.commit(commit, [][]Claim{commit.Claims}, func() error { return batch.Commit(&pebble.WriteOptions{Sync: !batch.Empty()}) })
+}
 
+// commit applies the writes if the claims of all its parts stand. Those are in the order of their keys, as the latches need.
+func (s *Store) commit(last Commit, claims [][]Claim, apply func() error) error {
 	gate := s.commits.RLocker()
-	if commit.Alone {
+	if last.Alone {
 		gate = &s.commits
 	}
 	gate.Lock()
 	defer gate.Unlock()
-	defer s.latches.hold(keysOf(commit.Claims))()
-	if err := s.check(commit); err != nil {
-		return err
-	}
-	return apply()
-}
-
-func (s *Store) check(commit Commit) error {
-	for _, claim := range commit.Claims {
-		if f, err := s.fencesOf(claim.Key); err != nil {
-			return err
-		} else if claim.Fence != 0 && !f.upholds(claim, commit.Owner) {
-			return ErrStale
+	for _, part := range claims {
+		defer s.latches.hold(keysOf(part))()
+		for _, claim := range part {
+			if f, err := s.fencesOf(claim.Key); err != nil {
+				return err
+			} else if claim.Fence != 0 && !f.upholds(claim, last.Owner) {
+				return ErrStale
+			}
 		}
 	}
-	for _, entry := range commit.Unchanged {
+	for _, entry := range last.Unchanged {
 		if value, err := get(s.db, dataPrefix+entry.Key); err != nil {
 			return err
 		} else if value != entry.Value {
 			return ErrChanged
 		}
 	}
-	return nil
+	return apply()
 }
 
 func keysOf(claims []Claim) (keys []string) {

@@ -25,24 +25,53 @@ func TestFencesRefuseWhoHasLostItsLock(t *testing.T) {
 		"crash after a reader": "1 lock 5, 1 write 5, 2 share 6, crash, 1 write 5!, 2 read 6",
 		"crash after a writer": "1 share 5, 2 lock 6, crash, 1 read 5, 2 write 6!",
 	} {
-		t.Run(name, func(t *testing.T) {
-			disk := vfs.NewCrashableMem()
-			c := openOn(t, disk)
-			for step := range strings.SplitSeq(script, ", ") {
-				if step == "crash" {
-					disk = disk.CrashClone(vfs.CrashCloneCfg{})
-					c = openOn(t, disk)
-				} else if err, refused := do(c, step), strings.HasSuffix(step, "!"); refused && err != ErrStale || !refused && err != nil {
-					t.Fatalf("%s: %v", step, err)
+		for _, inParts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/parts=", inParts), func(t *testing.T) {
+				disk := vfs.NewCrashableMem()
+				c := openOn(t, disk)
+				for step := range strings.SplitSeq(script, ", ") {
+					if step == "crash" {
+						disk = disk.CrashClone(vfs.CrashCloneCfg{})
+						c = openOn(t, disk)
+					} else if err, refused := do(c, step, inParts), strings.HasSuffix(step, "!"); refused && err != ErrStale || !refused && err != nil {
+						t.Fatalf("%s: %v", step, err)
+					}
 				}
-			}
-		})
+			})
+		}
 	}
+}
+
+func TestACommitInPartsIsWholeOrNothing(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	c := openOn(t, disk)
+	crash := func() {
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		c = openOn(t, disk)
+	}
+	send := func(part int, key string, want error) {
+		t.Helper()
+		if err := c.Commit(Commit{Writes: []Entry{{Key: key, Value: "v"}}, Part: part, More: part == 0}, nil); err != want {
+			t.Fatalf("the part with %s: %v", key, err)
+		}
+	}
+	send(0, "a", nil)
+	crash()
+	send(1, "b", ErrStale)
+	send(0, "c", nil) // which is given up
+	send(0, "d", nil)
+	send(1, "e", nil)
+	crash()
+	var page Page
+	if err := c.Scan(Scan{Spans: []Span{{"a", "z"}}, Limit: 9, Renew: true}, &page); err != nil || fmt.Sprint(page.Entries) != "[{d v } {e v }]" {
+		t.Errorf("the store has %v: %v", page.Entries, err)
+	}
+	c.dropSnapshot()
 }
 
 func TestFencesAreOfOneCluster(t *testing.T) {
 	c := openOn(t, vfs.NewMem())
-	if err := do(c, "1 lock 5"); err != nil {
+	if err := do(c, "1 lock 5", false); err != nil {
 		t.Fatal(err)
 	}
 	if c.Stamp(Stamp{Cluster: "another", Claims: []Claim{{Key: "k", Fence: 6}}}, new([]string)) == nil {
@@ -59,7 +88,7 @@ func openOn(t *testing.T, disk vfs.FS) *caller {
 	return &caller{store: s}
 }
 
-func do(c *caller, step string) error {
+func do(c *caller, step string, inParts bool) error {
 	var owner uint64
 	var verb string
 	claim := Claim{Key: "k"}
@@ -71,5 +100,11 @@ func do(c *caller, step string) error {
 		return c.Stamp(Stamp{Cluster: "one", Owner: owner, Claims: []Claim{claim}}, new([]string))
 	}
 	writes := map[string][]Entry{"write": {{Key: "k", Value: step}}, "delete": {{Key: "k"}}}
+	if inParts {
+		if err := c.Commit(Commit{Claims: []Claim{claim}, More: true}, nil); err != nil {
+			return err
+		}
+		return c.Commit(Commit{Owner: owner, Writes: writes[verb], Part: 1}, nil)
+	}
 	return c.Commit(Commit{Owner: owner, Claims: []Claim{claim}, Writes: writes[verb]}, nil)
 }

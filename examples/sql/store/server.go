@@ -63,6 +63,7 @@ func (s *Store) Serve(listener net.Listener) error {
 		go func() {
 			server.ServeConn(conn)
 			caller.dropSnapshot()
+			caller.dropParts()
 		}()
 	}
 }
@@ -71,6 +72,7 @@ func (s *Store) Serve(listener net.Listener) error {
 type caller struct {
 	store    *Store
 	snapshot *pebble.Snapshot
+	parts    *parts // nil unless a large commit is coming
 }
 
 func (c *caller) dropSnapshot() {
