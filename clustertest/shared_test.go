@@ -223,6 +223,17 @@ func TestMembersRideOutABreak(t *testing.T) {
 	wantFree(t, c, table, 1, 2)
 }
 
+// With no lock yet, no owner bounds the promise. A longer one would hold back the first grant, with its keys taken.
+func TestACreatorIsPromisedNoMoreThanAnOwnerHasLeft(t *testing.T) {
+	t.Parallel()
+	creator, _ := share(t, dial(t, shared))
+	wantErr(t, creator.Validate(soon(t)), nil)
+	if until, _ := creator.HeldUntil(); time.Until(until) > 500*time.Millisecond {
+		t.Errorf("it is promised %v", time.Until(until))
+	}
+	release(t, creator)
+}
+
 func TestClosingAClientLeavesOrEnds(t *testing.T) {
 	t.Parallel()
 	first, second, c, table := dial(t, shared, rowlock.WithLease(time.Hour)), dial(t, shared), dial(t, shared), newTable()
@@ -273,7 +284,7 @@ func TestAPreparedSharedTransactionOutlivesItsNode(t *testing.T) {
 	cluster, table := localtest.Start(t, local.Config{Nodes: 3}), newTable()
 	c := dial(t, cluster)
 	creator, token := share(t, c)
-	w := join(t, dial(t, cluster), token)
+	w := join(t, dial(t, cluster, rowlock.WithLease(time.Hour)), token)
 	lock(t, w, table, x, 1)
 	wantErr(t, creator.Prepare(soon(t), "joint"), nil)
 	wantErr(t, cluster.Kill(nodeOf(cluster, token)), nil)

@@ -28,6 +28,9 @@ The argument is at the top of `internal/node/gateway/shared.go`. Three parts of 
 
 A worker could leave by itself as soon as it hears of the end, which would cut the creator's wait from 0.3 s to a round trip. That would break what its `HeldUntil` has promised, and take a victim's time to undo. It does not.
 
+Two faults were found by reading it again. A creator's `Validate` before the first lock promised 0.66 s, which then held back the first grant, so every member's promise now has a grant's bound.
+And under a lease of an hour, a member whose node had died stayed in doubt for that hour. A refused connection now ends the transaction after 1.5 s. A node that is only silent is still waited for, for the member's lease.
+
 ## How the client speaks
 
 | option | a small program's binary | |

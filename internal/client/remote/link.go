@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"rowlock/internal/client/remote/pb"
@@ -178,7 +179,9 @@ func (st *stream) carry(ctx context.Context, name string) {
 	}
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.name == "" || errors.Is(err, holder.ErrAborted) {
+	// The stream has died with the node's process. Under a long lease, nothing else would say so until that was back.
+	isGone := errors.Is(err, syscall.ECONNREFUSED) && clock.Now().Sub(st.heard) > holder.DefaultLease
+	if st.name == "" || isGone || errors.Is(err, holder.ErrAborted) {
 		st.end(err)
 	} else if st.carrier == c {
 		st.hangUp()

@@ -137,7 +137,7 @@ func (s *session) promiseWorker(t trust, arrived clock.Time, most time.Duration)
 	if s.ended != nil {
 		return 0, false, s.ended
 	}
-	most = min(most, s.gateway.grantTrust(), s.expiry(t.at).Sub(t.at)) // the creator's release may have to wait for so long
+	most = min(most, s.expiry(t.at).Sub(t.at))
 	if ms, covered, err = s.team.creator.promiseOn(t, arrived, most); err == nil {
 		s.promised = max(s.promised, min(t.at.Add(most), s.team.creator.lastPromise()))
 	}
