@@ -168,6 +168,9 @@ func TestABusyNodeThatLosesPacketsIsSick(t *testing.T) {
 // The owner of one hot table is full of packets until it has relays, and it and they stay slower than idle nodes.
 func TestACrowdedNodeIsSickOnlyIfItsLoadCannotExplainIt(t *testing.T) {
 	const hot, relay = 7, 8
+	spells := func(c *clinic) time.Duration {
+		return jittery(100 * ms).while(func() bool { return time.Duration(c.now)%(13*time.Second) < 3*time.Second })(c)
+	}
 	for name, test := range map[string]struct {
 		others  float64 // the load of two more crowded owners
 		node    int
@@ -179,6 +182,7 @@ func TestACrowdedNodeIsSickOnlyIfItsLoadCannotExplainIt(t *testing.T) {
 		"the others have far less":         {5000, hot, jittery(30 * ms), false},
 		"the others do as much, in time":   {15_000, hot, jittery(30 * ms), true},
 		"only its first seconds were slow": {15_000, hot, delayed(0), false},
+		"it has bad spells of 3 s":         {15_000, hot, spells, false},
 		"it loses packets":                 {0, hot, lossy(0.05), true},
 		"it is the only relay":             {0, relay, jittery(30 * ms), false},
 		"it is a relay among quick ones":   {5000, relay, jittery(30 * ms), true},
@@ -197,7 +201,7 @@ func TestACrowdedNodeIsSickOnlyIfItsLoadCannotExplainIt(t *testing.T) {
 			}
 			clear(c.ailments)
 			c.ailments[test.node], c.moved = test.ailment, c.now.Add(time.Hour) // no move for load
-			if c.pass(20 * time.Second); len(c.verdicts) > 1 || c.Sick.Has(c.members[test.node].Addr) != test.sick {
+			if c.pass(30 * time.Second); len(c.verdicts) > 1 || c.Sick.Has(c.members[test.node].Addr) != test.sick {
 				t.Errorf("the verdicts are %v", c.verdicts)
 			}
 		})
@@ -213,6 +217,37 @@ func TestAShardThatWouldSlowAnyNodeMovesEverMoreSeldom(t *testing.T) {
 	}
 	if c.pass(10 * time.Minute); c.Shards[0].Epoch > 5 || len(c.verdicts) > 4 {
 		t.Errorf("in ten minutes it has moved %d times; the verdicts are %v", c.Shards[0].Epoch-1, c.verdicts)
+	}
+}
+
+func TestTheHeirOfABusyShardHasTimeToWorkOffItsPile(t *testing.T) {
+	c := newClinic(1, 12, 1)
+	c.loads[0] = 15_000
+	c.pass(time.Second)
+	c.members[c.ownerOf(0)].Draining = true
+	c.pass(roundEvery)
+	c.ailments[c.ownerOf(0)] = jittery(100 * ms)
+	c.pass(4 * time.Second)
+	clear(c.ailments)
+	if c.pass(10 * time.Second); len(c.verdicts) > 0 {
+		t.Errorf("the verdicts are %v", c.verdicts)
+	}
+}
+
+func TestASickNodesShardGoesToANodeThatHasNotBeenSuspected(t *testing.T) {
+	heir := func(arrange func(*clinic)) int {
+		c := newClinic(1, 80, 1)
+		arrange(c)
+		c.ailments = map[int]ailment{c.ownerOf(9): delayed(30 * ms)}
+		c.relief(c.ownerOf(9))
+		return c.ownerOf(9)
+	}
+	usual := heir(func(*clinic) {})
+	if heir(func(c *clinic) {
+		c.ailments[usual] = delayed(50 * ms)
+		c.pass(700 * ms)
+	}) == usual {
+		t.Errorf("it goes to n%d, though that has just had a bad second", usual)
 	}
 }
 

@@ -16,8 +16,8 @@
 //  4. A stall delays only one probe, so stalls are counted over a longer time. Two long ones, or three short ones, make an observer sure (stalls.go).
 //  5. All observers probe the few worst suspects of any of them far more often. So a calm cluster is probed seldom (pace.go).
 //  6. A node is sick once most of the other grantors are sure of it (ward.go).
-//  7. Its own work excuses it: while it has only just become crowded; if its probes queue, and it uses all its cores or no node
-//     that is as crowded does better; and if its busy shard has just made another node slow.
+//  7. Its own work excuses it (busy.go): if it has only just got a busy shard, or that shard has just made another node slow;
+//     and if its probes queue, and it uses all its cores or no node that is as crowded does better. A crowded node needs verdicts for 8 s.
 //  8. A sick node sheds its duties, if the others can carry them.
 //  9. It is well again after 20 s without a verdict, and twice as long after each relapse. Its capacity then returns gradually.
 //

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/cluster/balance"
 	"rowlock/internal/cluster/record"
 )
 
@@ -17,13 +16,6 @@ const (
 	firstWait, longestWait = 20 * time.Second, 320 * time.Second
 	// recovery is how long its capacity then takes to return.
 	recovery = 20 * time.Second
-	// aftermath is how long a node's probes may still show a lateness that ended when its shards left.
-	aftermath = 2 * window
-
-	// settling is the time for a crowded owner to get relays and work off its pile, and for that to leave the window.
-	settling = 2 * window
-	// flatOut is the share of its cores from which a process has none to spare.
-	flatOut = 0.75
 	// At most one node in so many sheds its duties.
 	shedOneIn = 3
 )
@@ -32,43 +24,31 @@ const (
 type Member struct {
 	record.Member
 	record.Burden // empty unless the node asks for its lease on time
-	Grantor, Owns bool
+	Grantor       bool
+	// Shards has the smoothed load of each shard that it owns. Its own report lacks one that has only just come.
+	Shards map[uint32]float64
 }
 
 // A Ward is the controller's memory of the nodes that are sick, or have lately been. The zero Ward is ready to use.
 type Ward struct {
 	patients map[string]*patient // by address
+	charts   map[string]*chart   // likewise, of all members
 	flights  map[uint32]flight   // by shard
-	crowds   map[string]crowd    // by address
+	owners   map[uint32]string   // likewise, their addresses
 }
-
-// A crowd is a time in which a node was record.Burden.Crowded, with no break as long as the window.
-type crowd struct{ began, seen clock.Time }
 
 type patient struct {
 	addr    string
 	found   clock.Time    // its latest verdict
-	wait    time.Duration // after the latest, until it is well
+	wait    time.Duration // after that, until it is well
 	well    clock.Time    // when it became so, or 0 while it is sick
 	emptied bool          // it had no shards when it was last sick
-}
-
-// A flight is a busy shard's latest move from a sick node. If that node was well as soon as the shard had left, the shard may be what
-// made it slow, and would do so to one node after another. So for a while it excuses its next owner.
-type flight struct {
-	from  *patient
-	began clock.Time
-	rest  time.Duration // doubles with each flight
-}
-
-func (f flight) excuses(addr string, now clock.Time) bool {
-	return f.from != nil && f.from.addr != addr && now.Sub(f.began) < f.rest && f.from.found.Sub(f.began) < aftermath
 }
 
 // Review returns who is sick now. It is given those that the map has, which an earlier controller may have written, and how many grantors there are.
 func (w *Ward) Review(sick record.Sick, members []Member, grantors int, now clock.Time) record.Sick {
 	if w.patients == nil {
-		w.patients, w.flights, w.crowds = map[string]*patient{}, map[uint32]flight{}, map[string]crowd{}
+		*w = Ward{map[string]*patient{}, map[string]*chart{}, map[uint32]flight{}, map[uint32]string{}}
 	}
 	sick = slices.Clone(sick)
 	for _, s := range sick {
@@ -76,16 +56,17 @@ func (w *Ward) Review(sick record.Sick, members []Member, grantors int, now cloc
 			w.admit(s.Addr, now)
 		}
 	}
-	w.noteCrowds(members, now)
+	w.keepCharts(members, now)
 	sure := sureFindings(members)
 	for _, m := range members {
 		f, found := verdict(m, sure[m.Addr], grantors)
-		if found && !sick.Has(m.Addr) && !w.isOnlyBusy(m, f, hasEquals(m, members, sure), now) {
-			w.noteFlights(w.admit(m.Addr, now), m.Loads, now)
+		isNews := found && !sick.Has(m.Addr) && !w.isOnlyBusy(m, f, hasEquals(m, members, sure), now)
+		if isNews && w.charts[m.Addr].accuse(now) {
+			w.noteFlights(w.admit(m.Addr, now), m.Shards, now)
 			sick = append(sick, record.SickNode{Name: m.Name, Addr: m.Addr, Seen: describe(f)})
 		}
 		if p := w.patients[m.Addr]; sick.Has(m.Addr) {
-			if p.emptied = !m.Owns; found {
+			if p.emptied = len(m.Shards) == 0; found {
 				p.found, p.well = now, 0
 			}
 		}
@@ -134,52 +115,6 @@ func verdict(m Member, sure []record.Finding, grantors int) (middle record.Findi
 	}
 	slices.SortFunc(sure, func(a, b record.Finding) int { return cmp.Or(cmp.Compare(a.By, b.By), cmp.Compare(a.Share, b.Share)) })
 	return sure[len(sure)/2], true
-}
-
-func (w *Ward) noteCrowds(members []Member, now clock.Time) {
-	maps.DeleteFunc(w.crowds, func(_ string, c crowd) bool { return now.Sub(c.seen) > window })
-	for _, m := range members {
-		if m.Crowded {
-			w.crowds[m.Addr] = crowd{cmp.Or(w.crowds[m.Addr].began, now), now}
-		}
-	}
-}
-
-// hasEquals reports whether two other nodes show that a machine can be crowded, with half of m's calls or more, and yet answer in time.
-func hasEquals(m Member, members []Member, sure map[string][]record.Finding) bool {
-	equals := 0
-	for _, other := range members {
-		if other.Crowded && len(sure[other.Addr]) == 0 && other.Load() >= m.Load()/2 {
-			equals++
-		}
-	}
-	return equals >= 2
-}
-
-// isOnlyBusy is rule 7. To move the shard of a crowded owner would take its relays away, and crowd the next owner.
-func (w *Ward) isOnlyBusy(m Member, f record.Finding, hasEquals bool, now clock.Time) bool {
-	var excused float64
-	for shard, load := range m.Loads {
-		if w.flights[shard].excuses(m.Addr, now) {
-			excused += load
-		}
-	}
-	crowd, isCrowded := w.crowds[m.Addr]
-	isSettling := isCrowded && now.Sub(crowd.began) < settling
-	mayQueue := m.Cores > 0 && m.CoresUsed >= flatOut*m.Cores || isCrowded && !hasEquals
-	return isSettling || mayQueue && !f.Lost || excused > m.Load()/2
-}
-
-func (w *Ward) noteFlights(from *patient, loads map[uint32]float64, now clock.Time) {
-	for shard, load := range loads {
-		last := w.flights[shard]
-		if load < balance.Busy || last.from == from {
-			continue
-		} else if now.Sub(last.began) > 2*last.rest+longestWait {
-			last.rest = 0
-		}
-		w.flights[shard] = flight{from, now, min(max(2*last.rest, 3*firstWait), time.Hour)}
-	}
 }
 
 func describe(f record.Finding) string {
