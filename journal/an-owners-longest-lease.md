@@ -4,7 +4,7 @@
 - **Options.** End cycles while their shard is away; never lengthen a lease; lengthen it to 0.75 s and keep the grace; or lengthen it to 1 s with no grace.
 - **Choice.** The last. A node that keeps standing still for longer is given no shards for balance.
 - **Deciding number.** A node that stands still for 1.2 s in every 4.2 fails over twice in a minute. It was once before, and 15 times with the shorter lease alone.
-- **Status.** It stands, and amends [leases-finished](leases-finished.md). [An operator's longer setting](bugs/a-cycle-outlasts-a-slow-failover.md) still delays cycles.
+- **Status.** It stands, and amends [leases-finished](leases-finished.md). A node that keeps standing still now counts as [sick](sick-nodes.md). [An operator's longer setting](bugs/a-cycle-outlasts-a-slow-failover.md) still delays cycles.
 
 *The code of what lost.* The longer leases are in c4073806. The other options were not built.
 

@@ -4,7 +4,7 @@
 - **Options.** Judge a node by how late it reads its packets, or by what its host steals. Move its light shards, or its heavy ones. Let other owners relay for it.
 - **Choice.** Lateness says that a node is slow, and takes its light shards. Stolen time says that the machine is at fault, and takes the heavy ones too.
 - **Deciding number.** With lateness alone, the busiest shard stayed on a starved machine for 25 s, and 291,765 bystanders were late.
-- **Status.** It stands. Each figure is from one run, and what the hosts stole differed from run to run.
+- **Status.** Its rule is replaced by [sick-nodes](sick-nodes.md). Each figure is from one run, and what the hosts stole differed from run to run.
 
 *The code of what lost.* 07b73544 goes by lateness alone, and has owners relay for any that is twice as busy. [A patch](figures/early-permits.patch) has the variants of the gate.
 
