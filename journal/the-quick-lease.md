@@ -38,6 +38,52 @@
 - **A standby that is silent, or has shed a branch, is not promoted early.** The owner may be alive, and have the only whole copy.
 - **A lapse is not a cut.** Readiness, the public API's `cut_off` and a stopping node's hand-over all went by whether any lease was left. They now wait as long as under the default.
 - **Many owners share the default's bound** of one request in 0.3 ms at a coordinator. So 200 owners ask every 60 ms, for 113 ms.
+- **An owner takes 6 ms off its lease, and not 2%.** The first version to land had missed that. [The clock's correction](slewed-clocks.md) can be off by 3 ms at the owner and at a coordinator. 2% of 300 ms covered that, and 2% of 80 ms is 1.6 ms.
+  No simulation could show it, since their clocks only drift. It was found by reading the clock's comments.
+
+## Wrong guesses
+
+- **That a link's quickest round trip shows a distant client.** A new link has only one, so a slow welcome sent its owner to the default lease for 10 s. A client now reports only the third late round trip in a row.
+- **That a client can remember whether its owner's lease is quick.** An idle one remembers the lease of its last call. So it did not dial the standby of its only owner, and found the shard after 348 ms, in two of six pauses of etcd's leader. It now goes by whether its trust has run out.
+
+## What it costs
+
+`rowlock bench day --rate 4000 --no-spin --no-client-spin` ran on four cores of a busy machine, with the two leases in turn.
+
+| | 0.5 s | 80 ms |
+| --- | --- | --- |
+| Go client: median, ms | 0.34, 0.40, 0.38 | 0.37, 0.40, 0.40 |
+| its p99, ms | 1.2, 5.9, 3.6 | 2.1, 5.2, 2.2 |
+| the four nodes' cores | 0.76, 0.90, 0.86 | 0.89, 0.95, 0.90 |
+| public API: p99, ms | 7.3, 11.1, 10.4 | 5.6, 10.0, 10.6 |
+
+## On 200 machines
+
+The question was how often it suspects falsely under real loss and jitter, and what its heartbeats cost. 200 one-core nodes with 64 shards and five two-core coordinators ran 621e2fc7 under it for about three minutes: idle, at 40,000 transactions a second, and for 22 s with 0.1% loss and 3 ms of jitter.
+The hosts were noisy. The median machine lost 5% of its time to others, and two coordinators lost about half.
+
+- **No owner was falsely suspected, but at most 12 of the 64 were quick at any sample.** So the question is answered only for hosts like these: the lease falls back, and gains nothing.
+- There were 463 fallbacks. 414 were for a delay of the node or of the coordinators, 40 for a slow client and 9 for overload. The 414 came in about 60 bursts, the largest of 49 owners. So most were the coordinators' delays, which strike every owner at once.
+- About 100 leases lapsed. Nearly all of those whose renewal is in the log lasted 1 to 46 ms, and one lasted a second. No node was ended for one.
+- A coordinator's process took 14% of its two cores under either lease. With so few owners quick, that does not measure the heartbeats. The trial's figure for 64 idle owners stands: 1.8 cores more for the whole cluster.
+
+Not to fall back for the coordinators' delays would keep such a cluster quick, and cost every owner a stand-still of tens of milliseconds at each burst. That is worse than the default, so it was not built.
+
+## The trial's runs with TLS that collapsed
+
+They had 1,000 clients in one process, 12 nodes and 4,000 transactions a second on four cores, and collapsed while they warmed up. The quick lease is not the cause: it happens at the default lease too, and the owners are on the longer lease by then anyway.
+
+Once everyone is connected, that load takes about 3.1 of the four cores, and the clients' process has 7,700 files open. The handshakes of the start take the rest. If they fall behind, each client finds every node silent, since its own process is too busy to read.
+It then dials its owners again, and its lookups dial the other nodes in turn. Each dial is another handshake in the same process.
+
+| the same command, four runs each, on busy cores | files open after 18 s | it recovered within 28 s |
+| --- | --- | --- |
+| the default lease | 11,200 to 19,600 | never |
+| 80 ms | 14,700 to 20,000, which is the process's limit | never |
+| the default, and lookups dial nobody | 11,100 to 12,100 | never |
+
+Two earlier runs on the same cores did get through, one under each lease. Other tests shared the cores during some of the twelve, which shows in the spread. The lookups' dials are what runs away, but the cores are too few even without them.
+A bound on a client's handshakes across all nodes would end that runaway. It was not built, because a paused node also leaves a handshake open, and two of those would then hide the rest of the cluster for a second.
 
 ## The trial's overrun of rule 17.8
 
