@@ -14,6 +14,7 @@ One machine cannot answer these, since an owner there is never full of packets.
 
 1. Where does that time go, and is anybody refused before the relays have come? The smallest cluster that answers has those eight nodes, a coordinator and six machines for the clients.
 2. What rate of `ledger` do 64 cores of lock nodes carry from 1,000 clients, and what gives way first?
+3. What does a move of that table cost, and does it help if the next owner has its relays ready?
 
 ## One table: the trace
 
@@ -53,6 +54,18 @@ One more change was not measured alone. A client refuses newcomers when its line
 | --- | --- | --- | --- |
 | before | 7,363; 7,176; 883 | 963; 881; 778 | 1,228 to 3,915 |
 | after | 4,420; 134; 15,114 | 41; 35; 37 | 115 to 507 |
+
+## A move of that table
+
+At 25,000 a second, a `drain` of the owner costs everyone about a second, since its clients dial the next owner directly and crowd it.
+[A patch](figures/an-heirs-relays.patch) of 5dedbd8a and the changes above has the next owner seek relays as soon as it is offered the shard. The runs took turns, on 14 owners.
+
+| | relays after the move began, s | the median of the worst second, ms |
+| --- | --- | --- |
+| as it stands | 0.65, 0.93, 1.35, 0.86, 1.03, 0.57 | 250, 1,179, 1,196, 663, 688, 505 |
+| with the patch | 0.35, 0.12, 0.29, 0.16 | 387, 716, 765, 354 |
+
+That is within the noise, so it was left out. Clients still meet the next owner directly before it can invite them. To avoid that, the notice that a shard has left would have to name the relays.
 
 ## What stands in the way
 
