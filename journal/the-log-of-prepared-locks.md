@@ -4,7 +4,7 @@
 - **Options.** Each holder logs its own copy; or the owner sends one log to both disks. A slow disk costs its node the shard; or it is left out of a new log. bbolt; or etcd's `wal`.
 - **Choice.** One log, which is a stream like any other, and which the mark names. `log.go` in `internal/core/owner` has the owner's rules, and `go doc ./internal/node/preparedlog` the disks' and the proof.
 - **Deciding number.** With the sync taken out, the simulator fails within ten seeds. With it, 15,000 seeds restored 20,269 logs, and lost or revived nothing.
-- **Status.** It stands. A power cut of real machines is [a separate test](#what-was-not-tested-here).
+- **Status.** It stands. A power cut of real machines is [a separate test](a-real-power-cut.md).
 
 *The code of what lost.* The other designs were only reasoned about. All runs here were model-run.
 
