@@ -55,7 +55,7 @@ func (n *node) acceptCallers(routes http.Handler) {
 	n.callers = callers.New(callers.Config{
 		LockMemory: n.cfg.LockMemory, Certs: n.network.certs, Log: n.log,
 		Link: n.serveLink, Handler: onlyCallsRenew(gateway.RefuseUnknownMethods(access.Guard(guard, commonVersion(n.ownCluster(routes))))),
-		Essential: essential, Bypassed: gateway.StreamPath, Ready: n.ready,
+		Essential: essential, Shortcuts: gateway.Shortcuts(n.self.Name), Ready: n.ready,
 	})
 	go n.callers.Serve(n.network.addr)
 	go n.callers.Serve(n.network.http)

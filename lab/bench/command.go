@@ -116,6 +116,7 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 	// links. Turn them on to size a cluster that uses them (journal/earlier-runs-on-one-machine.md has the figures of TLS).
 	f.BoolVar(&c.TLS, "tls", false, "start the cluster with mutual TLS")
 	f.BoolVar(&c.PublicAPI, "public-api", false, "lock through the public API's stream, with each client at one node and no retries but after a yield")
+	f.BoolVar(&c.Insist, "insist", false, "with either way to the public API, retry a refused transaction at once, for up to a second")
 	f.BoolVar(&c.SingleRequests, "single-requests", false, "is --public-api with a gRPC request for each call, in place of the stream")
 	f.StringVar(&c.Certs, "certs", "", "the `folder` of an admin's certificate for the cluster at --addr")
 	f.IntVar(&c.Consoles, "consoles", 0, "make the requests of this many open consoles, each at another node")

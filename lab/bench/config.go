@@ -26,6 +26,7 @@ type Config struct {
 	GeneratorCores string   `json:"generator_cores,omitempty"`
 	TLS            bool     `json:"tls,omitempty"`
 	PublicAPI      bool     `json:"public_api,omitempty"`
+	Insist         bool     `json:"insist,omitempty"`
 	SingleRequests bool     `json:"single_requests,omitempty"`
 	Certs          string   `json:"-"`
 	Consoles       int      `json:"consoles,omitempty"`

@@ -21,10 +21,11 @@ import (
 	"rowlock/lab/workload"
 )
 
-// A publicConn is a caller of the public API, at one node. It retries only after a yield.
+// A publicConn is a caller of the public API, at one node. It retries after a yield, and if it insists, at once after a refusal.
 type publicConn struct {
 	publicWay
-	stop context.CancelFunc
+	stop    context.CancelFunc
+	insists bool
 }
 
 // A publicWay gets commands to the node, and begins a transaction with its first.
@@ -33,7 +34,7 @@ type publicWay interface {
 }
 
 // dialPublic returns System.Connect for callers that take the nodes in turn. They use gRPC's own library for Go, at its defaults.
-func dialPublic(addrs []string, certsDir string, open func(context.Context, *grpc.ClientConn) (publicWay, error)) func(context.Context) (Conn, error) {
+func dialPublic(addrs []string, certsDir string, insists bool, open func(context.Context, *grpc.ClientConn) (publicWay, error)) func(context.Context) (Conn, error) {
 	var dialled atomic.Int64
 	return func(context.Context) (Conn, error) {
 		security := insecure.NewCredentials()
@@ -56,7 +57,7 @@ func dialPublic(addrs []string, certsDir string, open func(context.Context, *grp
 			stop()
 			return nil, err
 		}
-		return &publicConn{way, stop}, nil
+		return &publicConn{way, stop, insists}, nil
 	}
 }
 
@@ -67,12 +68,15 @@ func (c *publicConn) Close() error {
 
 func (c *publicConn) Begin(o workload.Options) workload.Txn { return &publicTxn{conn: c, options: o} }
 
+const insistFor = time.Second
+
 // Run implements workload.Retrier.
 func (c *publicConn) Run(ctx context.Context, o workload.Options, attempt func(workload.Txn) error) error {
-	for earlier := (publicName{}); ; {
+	for earlier, began := (publicName{}), time.Now(); ; {
 		t := &publicTxn{conn: c, options: o, mayYield: true, retryOf: earlier}
 		err, released := attempt(t), t.Release(context.WithoutCancel(ctx))
-		if earlier = t.publicName; !errors.Is(err, rowlock.ErrYield) {
+		insists := c.insists && errors.Is(err, rowlock.ErrUnavailable) && time.Since(began) < insistFor
+		if earlier = t.publicName; !insists && !errors.Is(err, rowlock.ErrYield) {
 			return cmp.Or(err, released)
 		}
 	}

@@ -43,9 +43,9 @@ func Rowlock(binary string) Starter {
 		}
 		sys.Connect = sys.Cluster.dial(sys.Cluster.network, c.clientOptions()...)
 		if c.SingleRequests {
-			sys.Connect = dialPublic(seeds, c.Certs, sendSingleRequests)
+			sys.Connect = dialPublic(seeds, c.Certs, c.Insist, sendSingleRequests)
 		} else if c.PublicAPI {
-			sys.Connect = dialPublic(seeds, c.Certs, openStream)
+			sys.Connect = dialPublic(seeds, c.Certs, c.Insist, openStream)
 		}
 		if err := survey(ctx, c, seeds, sys); err != nil {
 			sys.Stop()

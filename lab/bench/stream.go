@@ -57,6 +57,12 @@ func openStream(ctx context.Context, conn *grpc.ClientConn) (_ publicWay, err er
 
 func (c *publicStream) enterWindow(ctx context.Context) error {
 	if c.admission.Admit(0, clock.Now()) != admission.Admitted {
+		c.admission.SlowRetry(func(pause time.Duration, spare <-chan struct{}) {
+			select {
+			case <-time.After(min(pause, insistFor)):
+			case <-spare:
+			}
+		})
 		return holder.ErrFull
 	}
 	defer c.admission.Leave()

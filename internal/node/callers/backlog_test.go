@@ -40,7 +40,7 @@ func TestABodyIsNotGivenUpWhileThoseOfEarlierRequestsCome(t *testing.T) {
 
 func (b *bench) connectHTTP2(t *testing.T) *webConn {
 	socket, _ := net.Pipe()
-	conn := newWebConn(socket, socket, nil, nil, "")
+	conn := newWebConn(socket, socket, nil, nil, new(Shortcuts))
 	t.Cleanup(func() { conn.Close() })
 	conn.account = b.connect("caller", "")
 	conn.account.http2.Store(true)
@@ -53,7 +53,7 @@ func TestARequestThatWaitsForItsFirstTurnIsNotHeldAgainstAConnectionThatRenewsLe
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(1<<20, 1<<20)
 		socket, _ := net.Pipe()
-		conn := newWebConn(socket, socket, nil, nil, "")
+		conn := newWebConn(socket, socket, nil, nil, new(Shortcuts))
 		defer conn.Close()
 		conn.account = b.connect("caller", "leases")
 		conn.account.own.Renewed()

@@ -54,7 +54,7 @@ const (
 	overAndDone // the response has ended, or either side has reset the stream
 )
 
-// Bypass returns nil unless the charge is that of a request for Config.Bypassed, in HTTP/2.
+// Bypass returns nil unless the charge is that of a request for Shortcuts.Stream, in HTTP/2.
 func (c *Charge) Bypass() *Bypass { return c.bypass }
 
 // Read takes an empty p as a request to wait for bytes.

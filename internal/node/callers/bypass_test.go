@@ -35,7 +35,7 @@ type strictPeer struct {
 
 // newStrictPeer connects to a Frontend that bypasses /stream, and gives each stream so large a window.
 func newStrictPeer(t *testing.T, window int, handler http.HandlerFunc) *strictPeer {
-	front := New(Config{Handler: handler, Essential: func(*http.Request) bool { return true }, Bypassed: "/stream"})
+	front := New(Config{Handler: handler, Essential: func(*http.Request) bool { return true }, Shortcuts: Shortcuts{Stream: "/stream", Begin: "/begin", Refusal: http.Header{"Refused": {"yes"}}}})
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

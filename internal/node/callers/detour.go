@@ -6,32 +6,28 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/http"
-	"strconv"
 	"sync"
 	"time"
-
-	"golang.org/x/net/http2/hpack"
 
 	"rowlock/internal/clock"
 )
 
 // A detour takes the DATA frames of a connection's Bypasses out of what net/http reads, and keeps flow control right for both.
 //
-//  1. It decodes each request's headers as net/http will. If they name the bypassed path, it adds one that tells the handler which Bypass is its own.
+//  1. It decodes each request's headers (headers.go). To a stream's it adds one that tells the handler which Bypass is its own.
+//     In a surge it may refuse a Begin by itself (turnaway.go).
 //  2. net/http never learns of a Bypass's bytes, so the detour gives the peer its windows back for those.
 //  3. The peer has one window for the whole connection, of which net/http believes that it has all. So what the Bypasses have borrowed
 //     is kept back from the peer's next updates, and until then a write of net/http's waits if the true window is too small for it.
 //
 // For example, a peer gives 64 KiB, and a Bypass sends 10. The peer then returns 30, of which net/http is told 20.
 type detour struct {
-	conn *webConn
-	path string
+	conn      *webConn
+	shortcuts *Shortcuts
 
 	// These are the reader's.
-	ahead    bytes.Buffer   // frames that have been looked at, and that net/http has yet to read
-	headers  *hpack.Decoder // nil once it has failed; all further requests then go through net/http
-	bypassed bool           // the request whose headers are being read is to have a Bypass
+	ahead   bytes.Buffer // frames that have been looked at, and that net/http has yet to read
+	headers headerBlocks
 
 	mu            sync.Mutex // nothing blocks or takes another under it; conn.written changes only under this and conn.writing
 	writable      sync.Cond
@@ -46,6 +42,7 @@ type detour struct {
 	ping         [pingLen]byte
 	pinged       clock.Time // when that came, or 0
 	acknowledger *time.Timer
+	refusals     refusals
 }
 
 const (
@@ -61,29 +58,14 @@ const (
 	longestFrame         = 16 << 10 // that either side must take, and all that this one does
 
 	pingLen = 8
-
-	bypassHeader = "rowlock-bypass"
-	// longestField bounds the decoder's memory, far above any header that a library adds.
-	longestField = 4 << 10
-	detourCost   = 4 * longestField
 )
 
 var errStreamEnded = errors.New("the HTTP/2 stream has ended")
 
-func (d *detour) init(c *webConn, path string) {
-	d.conn, d.path, d.writable.L = c, path, &d.mu
+func (d *detour) init(c *webConn, shortcuts *Shortcuts) {
+	d.conn, d.shortcuts, d.writable.L = c, shortcuts, &d.mu
 	d.window, d.initialWindow = firstWindow, firstWindow
 	c.written.began = d.noteServers
-}
-
-// start follows the preface of HTTP/2.
-func (d *detour) start() {
-	const tableBytes = 4 << 10 // HTTP/2's default, which net/http leaves
-	d.headers = hpack.NewDecoder(tableBytes, func(f hpack.HeaderField) {
-		// Only net/http could answer an expectation, and that must come before the body.
-		d.bypassed = (d.bypassed || f.Name == ":path" && f.Value == d.path) && f.Name != "expect"
-	})
-	d.headers.SetMaxStringLength(longestField)
 }
 
 // route follows the head of each frame. It leaves the frame to net/http, or reads it and puts what net/http is to get in d.ahead.
@@ -92,15 +74,20 @@ func (d *detour) route() error {
 	c := d.conn
 	head, _ := c.in.Peek(frameHeadLen)
 	kind, flags, stream, length := head[3], head[4], streamOf(head), frameLen(head)
-	if length > longestFrame {
+	d.mu.Lock()
+	b, isRefused := d.open[stream], kind != headersFrame && kind != continuationFrame && d.isRefused(stream)
+	if isRefused && kind == dataFrame {
+		d.giveBack(length)
+	}
+	d.mu.Unlock()
+	switch {
+	case length > longestFrame:
 		return nil
-	} else if kind == dataFrame {
-		d.mu.Lock()
-		b := d.open[stream]
-		d.mu.Unlock()
-		if b == nil {
-			return nil
-		}
+	case isRefused:
+		return c.readFrame(func([]byte) error { return nil })
+	case kind == dataFrame && b == nil:
+		return nil
+	case kind == dataFrame:
 		return d.divert(b, flags, length)
 	}
 	if d.ahead.Cap() > keptBuffer {
@@ -112,7 +99,7 @@ func (d *detour) route() error {
 	}
 	switch payload := d.ahead.Bytes()[frameHeadLen:]; {
 	case kind == headersFrame || kind == continuationFrame:
-		d.readHeaders(kind, flags, stream, payload)
+		return d.routeHeaders(kind, flags, stream, payload)
 	case kind == windowUpdateFrame && length == 4:
 		d.widen(stream, payload)
 	case kind == settingsFrame && flags&ackFlag == 0:
@@ -122,7 +109,7 @@ func (d *detour) route() error {
 	case kind == resetFrame:
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.end(d.open[stream], errStreamEnded)
+		d.end(b, errStreamEnded)
 	}
 	return nil
 }
@@ -160,80 +147,6 @@ func (d *detour) divert(b *Bypass, flags byte, length int) error {
 		b.endBody(io.EOF)
 	}
 	return err
-}
-
-// readHeaders is rule 1.
-func (d *detour) readHeaders(kind, flags byte, stream uint32, payload []byte) {
-	if d.headers == nil {
-		return
-	} else if kind == headersFrame {
-		d.bypassed, payload = false, blockOf(flags, payload)
-	}
-	_, err := d.headers.Write(payload)
-	isLast := flags&endHeadersFlag != 0
-	if err == nil && isLast {
-		err = d.headers.Close()
-	}
-	if err != nil {
-		d.headers = nil
-		return
-	}
-	isWhole := kind == headersFrame && isLast && len(payload) <= longestField // as every library's stream has it
-	if d.bypassed && isWhole && flags&endStreamFlag == 0 && d.path != "" {
-		d.bypass(stream, payload)
-	}
-}
-
-// bypass replaces the HEADERS frame that has the block.
-func (d *detour) bypass(stream uint32, block []byte) {
-	longer := bytes.NewBuffer(bytes.Clone(block))
-	_ = hpack.NewEncoder(longer).WriteField(hpack.HeaderField{Name: bypassHeader, Value: strconv.Itoa(int(stream)), Sensitive: true}) // so it changes no table
-	d.ahead.Reset()
-	d.ahead.Write(append(appendFrameHead(nil, longer.Len(), headersFrame, endHeadersFlag, stream), longer.Bytes()...))
-
-	b := &Bypass{conn: d.conn, stream: stream}
-	b.arrived.L = &d.mu
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.open == nil {
-		d.open = map[uint32]*Bypass{}
-	}
-	if d.open[stream] = b; d.conn.err() != nil {
-		d.end(b, net.ErrClosed)
-	}
-}
-
-// blockOf returns a HEADERS frame's part of the header block.
-func blockOf(flags byte, payload []byte) []byte {
-	const priorityLen = 5
-	from, to := 0, len(payload)
-	if flags&paddedFlag != 0 && to > 0 {
-		from, to = 1, to-int(payload[0])
-	}
-	if flags&priorityFlag != 0 {
-		from += priorityLen
-	}
-	if from > to {
-		return nil
-	}
-	return payload[from:to]
-}
-
-// claim returns the Bypass of a request, or nil. A caller that forges the header can confuse only its own requests.
-func (d *detour) claim(w http.ResponseWriter, r *http.Request) *Bypass {
-	said := r.Header.Values(bypassHeader)
-	if len(said) == 0 || r.RequestURI != d.path {
-		return nil
-	}
-	stream, _ := strconv.ParseUint(said[len(said)-1], 10, 31) // no stream has the number 0
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	b := d.open[uint32(stream)]
-	if b == nil || b.ResponseWriter != nil {
-		return nil
-	}
-	b.ResponseWriter = w
-	return b
 }
 
 // widen is rule 3 for an update. It changes the frame, or takes it away.
@@ -356,7 +269,7 @@ func (d *detour) appendDue(frames []byte) []byte {
 		frames, d.pinged = append(appendFrameHead(frames, pingLen, pingFrame, ackFlag, 0), d.ping[:]...), 0
 		d.acknowledger.Stop()
 	}
-	return frames
+	return d.appendRefusals(frames)
 }
 
 // follow is rule 3 for what net/http is about to write. It returns once the window has room for that, with the frames that are to come after it.

@@ -32,7 +32,7 @@ type Config struct {
 	Handler http.Handler // finds each request's Charge with ChargeOf
 	// Essential reports whether a request is about locks or leases. Any other is a step.
 	Essential func(*http.Request) bool
-	Bypassed  string       // the path whose requests get a Bypass, if any
+	Shortcuts Shortcuts
 	Ready     func() error // what the readiness probe reports
 }
 

@@ -32,7 +32,7 @@ type webServer struct {
 	server    http.Server
 	handler   http.Handler
 	essential func(*http.Request) bool
-	bypassed  string
+	shortcuts Shortcuts
 	conns     chan net.Conn
 	closed    chan struct{}
 	closing   sync.Once
@@ -48,7 +48,7 @@ type (
 func ChargeOf(ctx context.Context) *Charge { return ctx.Value(chargeKey{}).(*Charge) }
 
 func newWebServer(config Config, mostIgnored int64) *webServer {
-	w := &webServer{handler: config.Handler, essential: config.Essential, bypassed: config.Bypassed, conns: make(chan net.Conn), closed: make(chan struct{}),
+	w := &webServer{handler: config.Handler, essential: config.Essential, shortcuts: config.Shortcuts, conns: make(chan net.Conn), closed: make(chan struct{}),
 		ignored: make(chan struct{}, mostIgnored)}
 	w.server = http.Server{
 		Handler: w, DisableGeneralOptionsHandler: true, Protocols: new(http.Protocols),
@@ -69,7 +69,7 @@ func newWebServer(config Config, mostIgnored int64) *webServer {
 }
 
 func (w *webServer) serve(p *pool, name string, stream net.Conn, beneath *stranger, state *tls.ConnectionState) {
-	c := newWebConn(stream, beneath.Conn, state, w.ignored, w.bypassed)
+	c := newWebConn(stream, beneath.Conn, state, w.ignored, &w.shortcuts)
 	c.account = p.open(name, beneath.RemoteAddr(), c.footprint, c.hangUp)
 	c.spool.account, beneath.spool = c.account, &c.spool
 	c.account.attach(c)

@@ -37,7 +37,7 @@ func flooded(t *testing.T) transport.Incoming {
 // What is left with the caller's library can be given up unsent.
 func TestANodeDoesNotTakeInAFloodThatOnlyItsOwnThrottleHoldsUp(t *testing.T) {
 	socket := flooded(t)
-	c := newWebConn(socket, socket, nil, nil, "")
+	c := newWebConn(socket, socket, nil, nil, new(Shortcuts))
 	c.account = newBench(64<<20, 1<<20).connect("caller", "flood")
 	c.account.http2.Store(true)
 	c.spool.account = c.account

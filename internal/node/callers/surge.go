@@ -16,10 +16,12 @@ type line struct {
 	lateAt atomic.Int64 // the clock.Time at which the caller's latest request had its first turn, or 0 if that was prompt
 	served atomic.Int64 // requests, since the last was admitted
 
-	mu        sync.Mutex
-	waiting   []chan error // oldest first
-	since     clock.Time   // 0 unless admitInSpareTime is running
-	surgeEnds clock.Time   // unless another is refused; or 0
+	mu           sync.Mutex
+	waiting      []chan error // oldest first
+	since        clock.Time   // 0 unless admitInSpareTime is running
+	surgeEnds    clock.Time   // unless another is refused; or 0
+	vacated      int          // places that have come free in a surge, and for which nobody has been let through yet
+	refusedUntil clock.Time   // when the latest of the detours' refusals may leave
 }
 
 const (
@@ -112,6 +114,22 @@ func (a *account) admitInSpareTime() {
 func (l *line) admit() {
 	l.served.Store(0)
 	l.pop() <- nil
+	l.vacated = min(l.vacated+1, max(0, surgeRoom-len(l.waiting)))
+}
+
+// turnsAway is asked before a request reaches its handler. In a surge it lets one through for each that has left the line.
+// For any other it returns when the refusal may leave, which is so long after the one before.
+func (l *line) turnsAway(now clock.Time, gap time.Duration) (at clock.Time, refuses bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now >= l.surgeEnds || len(l.waiting) == 0 {
+		return 0, false
+	} else if l.vacated > 0 {
+		l.vacated--
+		return 0, false
+	}
+	l.surgeEnds, l.refusedUntil = now.Add(surgeAfter), min(max(l.refusedUntil, now).Add(gap), now.Add(longestRefusal))
+	return l.refusedUntil, true
 }
 
 func (l *line) pop() (oldest chan error) {

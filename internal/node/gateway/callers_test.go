@@ -37,7 +37,7 @@ func listen(t testing.TB, mux *http.ServeMux, folder *certs.Folder) (_ *callers.
 func listenWithMemory(t testing.TB, mux *http.ServeMux, folder *certs.Folder, lockMemory int64) (_ *callers.Frontend, addr string) {
 	g := gateway.New(gateway.Config{Seeds: shared.Seeds()})
 	g.Mount(mux)
-	front := callers.New(callers.Config{LockMemory: lockMemory, Certs: folder, Handler: mux, Essential: gateway.Serves, Bypassed: gateway.StreamPath})
+	front := callers.New(callers.Config{LockMemory: lockMemory, Certs: folder, Handler: mux, Essential: gateway.Serves, Shortcuts: gateway.Shortcuts("")})
 	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	go front.Serve(l)
 	t.Cleanup(func() {
@@ -396,7 +396,7 @@ func listenAsSmallestOf(t *testing.T, owners int) (_ *callers.Frontend, caller f
 	cluster := localtest.Start(t, local.Config{Nodes: owners, TLS: true})
 	g, mux := gateway.New(gateway.Config{Seeds: cluster.Seeds()[:1], Options: []rowlock.Option{rowlock.WithCerts(cluster.Certs("client"))}}), http.NewServeMux()
 	g.Mount(mux)
-	front, l := callers.New(callers.Config{Handler: mux, Essential: gateway.Serves, Bypassed: gateway.StreamPath}), must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	front, l := callers.New(callers.Config{Handler: mux, Essential: gateway.Serves, Shortcuts: gateway.Shortcuts("")}), must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	go front.Serve(l)
 	t.Cleanup(func() {
 		g.Close()

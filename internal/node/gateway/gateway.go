@@ -113,12 +113,14 @@ func (g *Gateway) Mount(mux *http.ServeMux) {
 	mount(grpcreflect.NewHandlerV1Alpha(reflector, options))
 }
 
+const nodeHeader = "Rowlock-Node"
+
 // named lets a caller behind a balancer tell another node from its own after a restart. Neither knows its transactions.
 func (g *Gateway) named(next http.Handler) http.Handler {
 	name := url.QueryEscape(g.node)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if name != "" {
-			w.Header().Set("Rowlock-Node", name)
+			w.Header().Set(nodeHeader, name)
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -90,7 +90,7 @@ func serve(t testing.TB, config gateway.Config, options ...connect.ClientOption)
 	g, mux := gateway.New(config), http.NewServeMux()
 	g.Mount(mux)
 	dir := certstest.Issue(t, certstest.NewAuthority(t), certs.Node, time.Hour)
-	front := callers.New(callers.Config{Certs: certstest.Load(t, dir), Handler: mux, Essential: gateway.Serves, Bypassed: gateway.StreamPath})
+	front := callers.New(callers.Config{Certs: certstest.Load(t, dir), Handler: mux, Essential: gateway.Serves, Shortcuts: gateway.Shortcuts(config.Node)})
 	l := must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	go front.Serve(l)
 	t.Cleanup(func() {

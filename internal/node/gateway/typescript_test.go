@@ -318,7 +318,7 @@ func serveInClear(t *testing.T, config gateway.Config) (addr string) {
 	config.Seeds = shared.Seeds()
 	g, mux := gateway.New(config), http.NewServeMux()
 	g.Mount(mux)
-	front, l := callers.New(callers.Config{Handler: mux, Essential: gateway.Serves, Bypassed: gateway.StreamPath}), must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	front, l := callers.New(callers.Config{Handler: mux, Essential: gateway.Serves, Shortcuts: gateway.Shortcuts(config.Node)}), must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	go front.Serve(l)
 	t.Cleanup(func() {
 		g.Close()
