@@ -45,7 +45,7 @@ func Rowlock(binary string) Starter {
 		if c.SingleRequests {
 			sys.Connect = dialPublic(seeds, c.Certs, c.Insist, sendSingleRequests)
 		} else if c.PublicAPI {
-			sys.Connect = dialPublic(seeds, c.Certs, c.Insist, openStream)
+			sys.Connect = dialPublic(seeds, c.Certs, c.Insist, openStreams())
 		}
 		if err := survey(ctx, c, seeds, sys); err != nil {
 			sys.Stop()

@@ -41,9 +41,17 @@ const (
 	mostBeginning = 128 // as docs/api.md advises
 )
 
-func openStream(ctx context.Context, conn *grpc.ClientConn) (_ publicWay, err error) {
+// openStreams is for dialPublic. The streams share one bound on their pile, since they share the process that has to keep it.
+func openStreams() func(context.Context, *grpc.ClientConn) (publicWay, error) {
+	pile := admission.New(1, admission.DefaultMaxOpen, admission.DefaultBurst)
+	return func(ctx context.Context, conn *grpc.ClientConn) (publicWay, error) {
+		return openStream(ctx, conn, pile)
+	}
+}
+
+func openStream(ctx context.Context, conn *grpc.ClientConn, pile *admission.Control) (_ publicWay, err error) {
 	c := &publicStream{
-		due: notify.New(), admission: admission.New(1, admission.DefaultMaxOpen, admission.DefaultBurst), window: make(chan struct{}, mostBeginning),
+		due: notify.New(), admission: pile, window: make(chan struct{}, mostBeginning),
 		marks: map[uint64]int{}, out: map[uint64]chan *pb.Answer{},
 	}
 	c.ctx, c.stop = context.WithCancelCause(ctx)

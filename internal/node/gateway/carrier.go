@@ -52,15 +52,16 @@ type carrier struct {
 	message int             // how many bytes of its latest message have been read
 	stop    context.CancelCauseFunc
 
-	stream   *stream    // nil if it is passed on to another node
-	announce func()     // hands it to the desk; nil until it carries its stream
-	sending  sync.Mutex // the writer has it from the start until it has greeted, and for good once it has ended
-	leftOver []byte     // the message that flush could not write; guarded by sending
-	due      notify.Signal
-	prodded  atomic.Bool  // by showLife
-	unsigned atomic.Int64 // bytes that have been read since the last message, or since a sign of life was last due
-	peeked   int          // bytes of an unfinished message that the desk has heard
-	signed   clock.Time   // when the last was given for such bytes
+	stream    *stream    // nil if it is passed on to another node
+	announce  func()     // hands it to the desk; nil until it carries its stream
+	sending   sync.Mutex // the writer has it from the start until it has greeted, and for good once it has ended
+	leftOver  []byte     // the message that flush could not write; guarded by sending
+	due       notify.Signal
+	prodded   atomic.Bool  // by showLife
+	unsigned  atomic.Int64 // bytes that have been read since the last message, or since a sign of life was last due
+	announced clock.Time   // when it last joined the desk's line
+	peeked    int          // bytes of an unfinished message that the desk has heard
+	signed    clock.Time   // when the last was given for such bytes
 }
 
 type carrierKey struct{}
@@ -216,7 +217,7 @@ func (c *carrier) awaitTurn() {
 	if st := c.stream; st != nil {
 		st.handling.Add(1)
 		defer st.handling.Add(-1)
-		defer st.hear()
+		defer func(came clock.Time) { st.desk.marks.noteWait(st.hear().Sub(came)) }(clock.Now())
 	}
 	c.reader.TakeTurn()
 }
@@ -240,6 +241,7 @@ func (c *carrier) handle(b *batch, takesOver bool) error {
 	if st.intake.take(b.fields, c.reader); c.announce == nil && c.bypass != nil {
 		c.announce = func() {
 			st.handling.Add(1)
+			c.announced = clock.Now()
 			st.desk.arrivals.add(c)
 		}
 	}

@@ -82,7 +82,9 @@ func (in *intake) take(commands []byte, turn *callers.Charge) {
 	in.arrival.at, in.arrival.turn = at, turn
 	for more := true; more; more = len(commands) > 0 {
 		turn.TakeTurn()
-		commands = in.takeUntil(clock.Now().Add(longestTurn), commands)
+		now := clock.Now()
+		in.stream.desk.marks.noteWait(now.Sub(at))
+		commands = in.takeUntil(now.Add(longestTurn), commands)
 		in.launch()
 		turn.EndTurn()
 		in.stream.deliver()
@@ -161,7 +163,7 @@ func (in *intake) start(ctx context.Context, c *command, asked *pb.Command, begi
 		st.renew(c)
 		return nil
 	case *pb.Command_Cancel:
-		if r.Cancel == 0 && in.started != nil {
+		if r.Cancel == 0 {
 			return in.mark(c)
 		}
 		in.cancel(r.Cancel)
@@ -213,12 +215,19 @@ func (in *intake) beginWith(ctx context.Context, asked *pb.Command, open opener)
 	return in.stream.gateway.begin(ctx, r, place{in.stream, asked.Txn}, open)
 }
 
-// mark answers once the latest first call has left its lobby. A caller that waits for marks then keeps a surge on its own side, where it costs the node nothing.
+// mark answers once the latest first call has left its lobby, and the node keeps up with the caller. A caller that waits for marks then keeps a surge on its own side, where it costs the node nothing.
 func (in *intake) mark(c *command) error {
-	started := in.started
-	in.started = nil
+	started, turn := in.started, in.stream.desk.marks.join()
+	if in.started = nil; started == nil && turn == nil {
+		in.stream.reply(c, &pb.Answer{}, nil)
+		return nil
+	}
 	return in.inBackground(c, func(context.Context) (*pb.Answer, error) {
-		<-started
+		for _, done := range []<-chan struct{}{started, turn} {
+			if done != nil {
+				<-done
+			}
+		}
 		return &pb.Answer{}, nil
 	})
 }

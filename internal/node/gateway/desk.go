@@ -22,6 +22,7 @@ type desk struct {
 	caller  string
 	streams atomic.Int32 // changes only under the registry's mutex
 
+	marks    marks
 	arrivals rounds[*carrier]
 	landings rounds[*command]
 
@@ -68,10 +69,12 @@ func (d *desk) takeFrom(c *carrier, mayDial bool) clock.Time {
 		whole = 0 // the carrier skips the commands that have been started, and meets any error again
 	}
 	now := c.hear(max(0, len(come)-c.peeked))
+	d.marks.noteWait(now.Sub(c.announced))
 	if c.peeked = 0; taken {
 		c.peeked = len(come) - whole
 	}
 	if again := c.bypass.Advance(whole, len(come), !taken); again {
+		c.announced = now
 		d.arrivals.add(c)
 	} else {
 		st.handling.Add(-1)

@@ -38,6 +38,7 @@ func (l *landing) concludePart(landed []*command) {
 			prefetch.All(landed[i+2])
 		}
 		st := c.session.stream
+		l.desk.marks.noteWait(c.InLobby)
 		if !st.inRound {
 			st.inRound, l.streams = true, append(l.streams, st)
 		}
