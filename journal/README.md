@@ -20,7 +20,7 @@ Read [the architecture](../docs/architecture.md) first. The core has been writte
 | Only long transactions are mirrored to a standby. | [trial-of-standbys](trial-of-standbys.md) | [mirroring](mirroring.md), [placing-standbys](placing-standbys.md), [prepared-transactions](prepared-transactions.md) |
 | There is one cluster, and it replaces its own coordinators. | [trial-of-the-coordinators](trial-of-the-coordinators.md) | [keepers](keepers.md), [seats](seats.md), and the earlier [leases-from-memory](leases-from-memory.md) |
 | Clients refuse an overload, and relays batch packets. | [admission](admission.md) | [the-brief-on-its-machines](the-brief-on-its-machines.md) |
-| The public API is one stream. | [one-stream-for-a-caller](one-stream-for-a-caller.md) | [surges-of-single-requests](surges-of-single-requests.md) |
+| The public API is one stream. | [one-stream-for-a-caller](one-stream-for-a-caller.md) | [bypassing-net-http](bypassing-net-http.md), [overload-of-the-public-api](overload-of-the-public-api.md), and the earlier [surges-of-single-requests](surges-of-single-requests.md) |
 | A simulator and a checker of real processes judge all that. | [the-oracle-of-the-third-core](the-oracle-of-the-third-core.md) | [one-checker](one-checker.md), [the-bugs-that-were-open](the-bugs-that-were-open.md) |
 
 The index has [every entry of the present core](#index), and then [those of the earlier ones](#index-of-the-earlier-cores).
@@ -164,6 +164,8 @@ These entries were written for the present core.
 | [cheap-fences-in-postgresql](cheap-fences-in-postgresql.md) | a fenced read and write of one row cost three plain updates, with any number of partitions |
 | [pinning-the-cluster](pinning-the-cluster.md) | storage accepts the grants of one cluster id, until an operator moves the pin |
 | [one-stream-for-a-caller](one-stream-for-a-caller.md) | the public API in order and in batches, across broken connections |
+| [bypassing-net-http](bypassing-net-http.md) | a stream's frames go straight to one goroutine for their caller; why its p99 stays far above the Go client's |
+| [overload-of-the-public-api](overload-of-the-public-api.md) | cheap refusals of single requests, and a line for the marks of many streams |
 | [surges-of-single-requests](surges-of-single-requests.md) | what a node does when the public API's requests come too fast |
 | **Checking** | |
 | [bugs](bugs/README.md) | one file for each bug that a review of 01b90d7 found, or that was found while mending those |

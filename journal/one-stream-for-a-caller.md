@@ -4,7 +4,7 @@
 - **Options.** A stream that ends with its connection, or one that can be resumed. A goroutine for each call, or none. Callers that search for their node behind a balancer, or nodes that pass streams on.
 - **Choice.** A stream that is resumed at any node, with three goroutines however many calls are out.
 - **Deciding number.** One core served 24,000 to 31,000 a second through four streams, and now serves 40,000 to 43,000.
-- **Status.** It stands. The aim of a fifth of the Go client's rate is met with few callers and with thousands. It is **narrowly missed** with 512, and missed with 200 streams that have two each: see [the third pass](#a-third-pass).
+- **Status.** The stream stands. Its three goroutines have given way to [a desk for each caller](bypassing-net-http.md), and the figures here are from before that.
 
 *The code of what lost.* The TypeScript library and the benchmark's caller on single requests are in 91d448e9. The other options were judged on paper.
 

@@ -4,7 +4,7 @@
 - **Options.** A window for bodies that is never full. To refuse a `Begin` that is late, or to let it wait. A line for each connection, or for each caller.
 - **Choice.** That window, and a line of `Begin`s for each caller, which refuses only in a surge that lasts.
 - **Deciding number.** On one connection about 1,700 a second complete, nobody is aborted, and the pile has gone 0.1 s after the surge.
-- **Status.** It stands. Over 20 or 100 connections only a quarter of the peak completes, and HTTP/1 has no line: [that is open](bugs/a-surge-of-single-requests-outlasts-its-cause.md).
+- **Status.** It stands, with [cheaper refusals in gRPC](overload-of-the-public-api.md) added since. HTTP/1 has no line: [that is open](bugs/a-surge-of-single-requests-outlasts-its-cause.md).
 
 *The code of what lost.* The start is 1df81512, and 3295605d has a line for each connection. The other options were judged on paper.
 

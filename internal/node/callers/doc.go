@@ -8,6 +8,8 @@
 // A stranger is known by its address. After the handshake a caller is known by the role and name in its certificate,
 // or on a node without TLS still by its address.
 //
+// In HTTP/2 two kinds of request do not go wholly through net/http: the frames of a stream (see [Bypass]), and the Begins that a surge has no place for.
+//
 // # Memory
 //
 // Strangers, links and HTTP each have a pool of bytes, in which a connection also pays for its file. A charge is one of two kinds.

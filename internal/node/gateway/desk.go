@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"rowlock/internal/client/driver"
 	"rowlock/internal/clock"
@@ -20,7 +18,7 @@ import (
 type desk struct {
 	gateway *Gateway
 	caller  string
-	streams atomic.Int32 // changes only under the registry's mutex
+	streams int // guarded by the registry's mutex
 
 	marks    marks
 	arrivals rounds[*carrier]
@@ -34,16 +32,9 @@ type desk struct {
 
 func newDesk(g *Gateway, payer *callers.Charge) *desk {
 	d := &desk{gateway: g, caller: payer.Caller(), turn: payer.ForCaller()}
-	d.arrivals.do, d.arrivals.gather = d.takeRound, d.gather
+	d.arrivals.do = d.takeRound
 	d.landings.do = (&landing{desk: d}).conclude
 	return d
-}
-
-// gather lets the readers of other connections run first, if there may be any.
-func (d *desk) gather() {
-	if d.streams.Load() > 1 {
-		runtime.Gosched()
-	}
 }
 
 // takeRound starts the commands that have come on each of the carriers.
@@ -84,8 +75,7 @@ func (d *desk) takeFrom(c *carrier, mayDial bool) clock.Time {
 
 // rounds has a goroutine do what has been added, for as long as there is any.
 type rounds[T any] struct {
-	do     func([]T)
-	gather func() // comes before each round, unless it is nil
+	do func([]T)
 
 	mu      sync.Mutex
 	next    []T
@@ -108,9 +98,6 @@ func (r *rounds[T]) add(items ...T) {
 
 func (r *rounds[T]) run() {
 	for more := true; more; {
-		if r.gather != nil {
-			r.gather()
-		}
 		r.mu.Lock()
 		round := r.next
 		r.next, r.spare = r.spare, nil

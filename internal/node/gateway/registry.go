@@ -96,13 +96,14 @@ func (r *registry) addStream(st *stream) {
 		r.desks[caller] = newDesk(st.gateway, st.payer)
 	}
 	r.streams[st.name], st.desk = st, r.desks[caller]
-	st.desk.streams.Add(1)
+	st.desk.streams++
 }
 
 func (r *registry) removeStream(st *stream) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if delete(r.streams, st.name); st.desk.streams.Add(-1) == 0 {
+	delete(r.streams, st.name)
+	if st.desk.streams--; st.desk.streams == 0 {
 		delete(r.desks, st.desk.caller)
 	}
 }

@@ -1,0 +1,60 @@
+# Overload through the public API
+
+- **Problem.** At three times the peak, 90% of the peak should commit. Through single requests 17% did. Through 32 or 200 streams 17 to 19% did, and the jam outlasted the surge.
+- **Options.** For single requests: a cheaper refusal, or a `Begin` that waits outside `net/http`. For streams: a larger room in the node's client, or less credit for new transactions.
+- **Choice.** A `Begin` is refused at its frame, and refusals leave at a bounded rate. A caller's marks wait in one line while its commands are late.
+- **Deciding number.** At three times the peak, 63 to 123% commits through single requests, and 55 to 84% through 200 streams.
+- **Status.** It stands. With four streams the aim is met. **It is missed with 200 streams, with callers that retry at once, and in most runs of single requests.**
+
+*The code of what lost.* The larger room was one option of `Dial`, `WithBurst(1<<20)`. A `Begin` that waits outside `net/http` was judged on paper. All runs were model-run.
+
+## Single requests
+
+[The earlier rules](surges-of-single-requests.md) refused a `Begin` in its handler, which costs about as much as serving it. The connection now [decodes the headers](bypassing-net-http.md) anyway.
+So once a surge has been noticed, it lets one `Begin` through for each that leaves the line, and answers the others itself.
+
+- **Later requests are encoded anew.** Each request may change the table that compresses headers, so `net/http` could not decode anything after one that it had missed. A connection that has never had a refusal is not touched.
+- **A `Begin` cannot wait there.** `net/http` takes streams only in the order of their numbers.
+- **Refusals leave at 10,000 a second for each core,** and a connection writes them ten times a second. Callers who retry at once then wait longer, and cost no more.
+
+## Many streams
+
+A stream may have 128 beginnings on their way, so 200 streams had 25,600. Each release lay behind some of those, holds lasted for a second, and the owner spent its time on conflicts.
+The node's client then refused first calls, the marks behind those were answered at once, and each stream sent 128 more.
+
+These are single runs on a busy machine, at three times the peak, with the node on one core. Each row adds to the one above, but for the second.
+
+| percent of the peak | 32 streams | 200 streams |
+| --- | --- | --- |
+| before | 19 | 17 |
+| not kept: the node's client refuses nothing | | 23; the room for calls filled instead |
+| marks wait while messages are taken in late | 49 | 36 |
+| and while first calls wait long in a lobby | 99, with four nodes on that core | 66 |
+| more leave at once as the node stays prompt; and the generator's streams share one bound on their pile | 112, likewise | 57 |
+
+The last row mends the generator, and not the node: 200,000 waiting goroutines had stalled it. Closed loops of 512, 3,200 and 10,000 callers showed no change beyond the noise, in one pair each.
+
+## As it stands
+
+    rowlock bench overload --fault-at 1s --duration 14s --surge 3 --server-cores 0 --generator-cores 1-6 --public-api
+
+The surge lasts for 10 s. Single requests have one node and two or three cores for the generator. The six rows ran side by side on a 32-core virtual machine, three times.
+Each run measures its own peak just before, and the speed of a core varied by a third within a run, which is why some figures pass 100.
+
+| percent of the peak | | on a busy machine, single runs |
+| --- | --- | --- |
+| 4 streams | 96, 113, 104 | 92, 109; at twice the peak 99 |
+| 4 streams, `--insist` | 71, 75, 107 | 69, 70 |
+| 200 streams, one node | 55, 70, 84 | 57; with `--insist` 50 |
+| single requests at twice the peak | 67, 72, 105 | 76, 94 |
+| at three times | 63, 74, 123 | 93, 101; before, 17 |
+| at three times, `--insist` | 69, 77, 79 | 62, 93 |
+| at three times, over 100 connections | | 73, 73 |
+
+In 7 of the 18 runs on the quiet machine the p99 was back within a second. In the others it was not back in the 3 s that were left.
+
+## What stands in the way
+
+- **Single requests lose their first two seconds.** A surge is noticed only after one, so that a burst is not refused. Until then the node takes in thousands of `Begin`s at full price, and `net/http` slows down with that many streams. From the third second on, the rate is about the peak.
+- **200 streams have their credit before the surge begins,** and get it again whenever their process stalls, since nothing is late then. Each time, the node needs two or three seconds to work that off. The cure is a window that the node states, which the libraries would have to learn.
+- **With `--insist` on a stream, the node sees no refusal at all.** The caller's own process refuses and retries, which starves the goroutines that carry its stream. The node's core was then up to a tenth idle.
