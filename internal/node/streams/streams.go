@@ -184,16 +184,8 @@ func Serve(ctx context.Context, server Server, conn *transport.Conn, take func(b
 		conn.Queue(ack)
 		conn.Flush()
 	}
-	var using sync.Mutex // conn, which is freed once Serve has returned
-	isOver := false
-	defer func() { using.Lock(); isOver = true; using.Unlock() }()
-	answerLater := func(ack *wire.Ack) {
-		using.Lock()
-		defer using.Unlock()
-		if !isOver {
-			answerNow(ack)
-		}
-	}
+	answerLater, stop := answerInBulk(conn)
+	defer stop()
 	_ = server.Poll(conn, func(message []byte) error { // the owner dials again
 		var batch wire.Changes
 		if err := batch.UnmarshalVTUnsafe(message); err != nil {
@@ -211,4 +203,31 @@ func Serve(ctx context.Context, server Server, conn *transport.Conn, take func(b
 		}
 		return nil
 	})
+}
+
+// answerInBulk returns a function that queues an answer, and leaves the write to another goroutine. So the answers of one commit share a packet.
+// Once stop has returned, it does nothing, and conn may be freed.
+func answerInBulk(conn *transport.Conn) (answer func(*wire.Ack), stop func()) {
+	var mu sync.Mutex
+	var isStopped, willFlush bool
+	flush := func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if willFlush = false; !isStopped {
+			conn.Flush()
+		}
+	}
+	answer = func(ack *wire.Ack) {
+		mu.Lock()
+		defer mu.Unlock()
+		if !isStopped && conn.Queue(ack) && !willFlush {
+			willFlush = true
+			go flush()
+		}
+	}
+	return answer, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		isStopped = true
+	}
 }
