@@ -3,6 +3,7 @@ package owner
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -88,6 +89,7 @@ func (s *shard) steerLog() (whole uint64) {
 	}
 	if s.endStreams((*stream).isLog); isWanted {
 		log = s.beginStream(toLog)
+		s.streams = slices.Insert(s.streams[:len(s.streams)-1], 0, log) // so the standby's disk works while its memory replays
 		log.heed, log.disks = awaited, &disks{peer: r.Standby, triedAt: s.now}
 		for i, isOut := range without {
 			if isOut {
