@@ -26,6 +26,7 @@ var (
 	paymentRate  = flag.Int("prepared-rate", 10_000, "payments a second in BenchmarkPreparedPayments")
 	paymentsLast = flag.Duration("prepared-for", 8*time.Second, "how long they last")
 	settledKeys  = flag.Int("prepared-keys", 8_000_000, "keys in BenchmarkPreparedSettlement")
+	keysPerCall  = flag.Int("prepared-call", 1000, "how many of those a call has")
 )
 
 // timings are safe for concurrent use.
@@ -124,13 +125,13 @@ func BenchmarkPreparedPayments(b *testing.B) {
 	}
 }
 
-// A settlement locks scattered keys exactly, 1,000 a call. One that is prepared then meets a power cut, and is attached and released.
+// A settlement locks scattered keys exactly, one call at a time. One that is prepared then meets a power cut, and is attached and released.
 func BenchmarkPreparedSettlement(b *testing.B) {
 	for _, how := range []string{"mirrored", "prepared"} {
 		b.Run(how, func(b *testing.B) {
 			cluster := localtest.Start(b, local.Config{Nodes: 3, Budget: 2 * *settledKeys, ExactLimit: 2 * *settledKeys})
 			c, ctx := dial(b, cluster), context.Background()
-			txn, keys := c.Begin(rowlock.WithDurable()), make([]rowlock.Key, 1000)
+			txn, keys := c.Begin(rowlock.WithDurable()), make([]rowlock.Key, *keysPerCall)
 			if lock(b, txn, 0, rowlock.Exclusive, 0); how == "prepared" {
 				wantErr(b, txn.Prepare(ctx, "night"), nil)
 			}
