@@ -155,7 +155,8 @@ func TestABadPrepareOrAttachChangesNothing(t *testing.T) {
 // It runs by itself, since under the race detector some of its client's steps take a third of a lease.
 func TestATransactionInMostOf4096ShardsIsPreparedAndAttached(t *testing.T) {
 	suite.Long(t)
-	c := dial(t, localtest.Start(t, local.Config{Nodes: 1, Shards: 4096}))
+	cluster := localtest.Start(t, local.Config{Nodes: 1, Shards: 4096})
+	c := dial(t, cluster)
 	txn, keys := c.Begin(), make([]int64, 6000)
 	for i := range keys {
 		keys[i] = int64(i)
@@ -164,6 +165,8 @@ func TestATransactionInMostOf4096ShardsIsPreparedAndAttached(t *testing.T) {
 	if err := txn.Prepare(soon(t), "wide"); err != nil {
 		t.Fatal(err)
 	}
+	cutPower(t, cluster, nil)
+	awaitReady(t, cluster)
 	txn, err := c.Attach(soon(t), "wide")
 	if err != nil {
 		t.Fatal(err)

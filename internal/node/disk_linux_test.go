@@ -15,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sys/unix"
 
+	"rowlock"
 	"rowlock/internal/cluster/etcdtest"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
@@ -64,6 +65,45 @@ func TestAFullDiskCostsACoordinatorOnlyItsVote(t *testing.T) {
 		c.status() // every coordinator votes
 	}
 	wantKept()
+}
+
+// The first limit lets the log's file be made only in part.
+func TestAFullDiskCostsNoPreparedTransaction(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	c := start(t, local.Config{Nodes: 3, Shards: 3})
+	client, names := c.dialVia(0), []string(nil)
+	prepareEverywhere := func() {
+		txn, name := client.Begin(), fmt.Sprint("xid-", len(names))
+		for table := range rowlock.Table(3) {
+			_, err := txn.Lock(t.Context(), table, rowlock.Exclusive, rowlock.Int(int64(len(names))))
+			c.must(err)
+		}
+		c.must(txn.Prepare(t.Context(), name))
+		names = append(names, name)
+	}
+	for _, size := range []uint64{8192, 4096} {
+		lift := c.limitFiles(1, size)
+		c.eventually("the status names the disk", func() bool {
+			prepareEverywhere()
+			status, _ := c.admin.Status(t.Context(), c.addr(0))
+			return strings.Contains(status.Risk, "n1 cannot write its log")
+		})
+		if size == 8192 {
+			lift()
+			c.eventually("the disk works again", func() bool { return c.status().Risk == "" })
+			time.Sleep(12 * time.Second) // until its shards have tried it
+		}
+	}
+	c.must(c.KillAll())
+	for i := range 3 {
+		c.must(c.StartNode(i))
+	}
+	c.status()
+	for _, name := range names {
+		_, err := client.Attach(t.Context(), name)
+		c.must(err)
+	}
 }
 
 // startWithASmallDisk returns three nodes, of which n1 has a file system of its own. The test sees that at seen, and can remount it.

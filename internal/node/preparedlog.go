@@ -54,7 +54,9 @@ func (n *node) keepCommitting(ctx context.Context, log *preparedlog.Log, store *
 		case <-ctx.Done():
 			return
 		}
-		if err := log.Commit(); err != nil {
+		n.committingSince.Store(int64(clock.Now()))
+		err := log.Commit()
+		if n.committingSince.Store(0); err != nil {
 			if n.logFailure.Swap(&err) == nil {
 				n.log.Error("cannot write the log of prepared locks", "err", err)
 			}
@@ -67,6 +69,16 @@ func (n *node) keepCommitting(ctx context.Context, log *preparedlog.Log, store *
 			n.log.Warn("cannot shrink the log of prepared locks", "err", err)
 		}
 	}
+}
+
+// troubleWithLog is api.Stats.LogFailure.
+func (n *node) troubleWithLog() string {
+	if err := n.logFailure.Load(); err != nil {
+		return (*err).Error()
+	} else if since := clock.Time(n.committingSince.Load()); since != 0 && clock.Now().Sub(since) > stalledAfter {
+		return "its disk has stalled"
+	}
+	return ""
 }
 
 // getHoldings answers api.Client.Holdings.

@@ -62,9 +62,7 @@ func (n *node) stats() api.Stats {
 		}
 	}
 	s.CPUSeconds = cpuSeconds()
-	if err := n.logFailure.Load(); err != nil {
-		s.LogFailure = (*err).Error()
-	}
+	s.LogFailure = n.troubleWithLog()
 	if self, err := procfs.Self(); err == nil {
 		if status, err := self.NewStatus(); err == nil {
 			s.RSS, s.PeakRSS = int64(status.VmRSS), int64(status.VmHWM)

@@ -104,13 +104,13 @@ func appendPiecePrefix(b []byte, log id, branch branchID) []byte {
 	return order.AppendUint64(order.AppendUint64(log.append(b), branch.client), branch.txn)
 }
 
-// read checks a store, and lends each piece to yield. With only, it looks at no piece of another log.
+// read checks a store, and lends each piece to yield. It looks at no piece of a log that is not wanted.
 // An error means that nothing of the store can be trusted.
-func read(store Store, cluster string, only *id, yield func(piece) error) (map[id]header, error) {
+func read(store Store, cluster string, isWanted func(id) bool, yield func(piece) error) (map[id]header, error) {
 	headers, sums, hasFormat := map[id]header{}, map[id]uint64{}, false
 	err := store.Scan(func(key, value []byte) error {
 		isPiece := len(key) == pieceKeyBytes && key[0] == pieceKind && len(value) >= piecePrefixBytes+4
-		if isPiece && only != nil && readID(value) != *only {
+		if isPiece && !isWanted(readID(value)) {
 			return nil
 		}
 		body, checksum, err := verify(key, value)
@@ -125,7 +125,7 @@ func read(store Store, cluster string, only *id, yield func(piece) error) (map[i
 			sums[p.log] += uint64(checksum)
 			return yield(p)
 		case hasFormat && len(key) == logKeyBytes && key[0] == logKind && len(body) == logValueBytes:
-			if log := readID(key[1:]); only == nil || log == *only {
+			if log := readID(key[1:]); isWanted(log) {
 				headers[log] = header{order.Uint64(body), order.Uint64(body[8:]) == 1, order.Uint64(body[16:]), order.Uint64(body[24:])}
 			}
 			return nil

@@ -76,7 +76,7 @@ func (l *Log) Load() error {
 		}
 		return logs[log]
 	}
-	headers, err := read(l.store, l.cluster, nil, func(p piece) error {
+	headers, err := read(l.store, l.cluster, func(id) bool { return true }, func(p piece) error {
 		serial = p.serial
 		at(p.log).list(p)
 		return nil

@@ -83,10 +83,10 @@ func (r *rig) keys() string {
 	if position, err := r.Position(0, r.number); err != nil || position == 0 {
 		return "none"
 	}
-	entries, err := r.Read(0, r.number)
+	entries, err := r.Read(map[int]uint64{0: r.number})
 	r.must(err)
 	var keys []string
-	for _, e := range entries {
+	for _, e := range entries[0] {
 		if len(e.Change) > 0 {
 			keys = append(keys, string(e.Change))
 		}

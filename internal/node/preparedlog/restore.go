@@ -63,20 +63,25 @@ func (l *Log) Promote(shard int, number, epoch uint64, done func()) {
 // PromoteWithin is how long a node waits for that. Its disk may be full or slow, and that is then the shard's one bad folder.
 const PromoteWithin = 500 * time.Millisecond
 
-// Read returns the entries of a whole log, for owner.Owner.Restore. It waits for the disk.
-// After an error the log has no position, so that the other disk's is restored.
-func (l *Log) Read(shard int, number uint64) ([]*wire.Entry, error) {
-	log := id{uint32(shard), number}
-	var all wire.Changes
-	headers, err := read(l.store, l.cluster, &log, func(p piece) error { return all.UnmarshalVTUnsafe(bytes.Clone(p.changes)) }) // it appends
-	if err == nil && !headers[log].whole {
-		err = errors.New("the log is no longer there")
+// Read returns, by shard, the entries of the whole logs with the given numbers, for owner.Owner.Restore. It waits for the disk.
+// A log that it leaves out has no position any more, so that the other disk's is restored.
+func (l *Log) Read(numbers map[int]uint64) (map[int][]*wire.Entry, error) {
+	entries := map[int][]*wire.Entry{}
+	headers, err := read(l.store, l.cluster, func(log id) bool { return numbers[int(log.shard)] == log.number }, func(p piece) error {
+		var changes wire.Changes
+		err := changes.UnmarshalVTUnsafe(bytes.Clone(p.changes))
+		entries[int(p.log.shard)] = append(entries[int(p.log.shard)], changes.Entries...)
+		return err
+	})
+	for shard, number := range numbers {
+		if err != nil || !headers[id{uint32(shard), number}].whole { // or it has been dropped since
+			l.Distrust(shard, number)
+			delete(entries, shard)
+		} else if entries[shard] == nil {
+			entries[shard] = []*wire.Entry{}
+		}
 	}
-	if err != nil {
-		l.Distrust(shard, number)
-		return nil, err
-	}
-	return all.Entries, nil
+	return entries, err
 }
 
 // Distrust takes away the position of a log that cannot be read or replayed.

@@ -1,7 +1,7 @@
 package shards
 
 import (
-	"sync"
+	"maps"
 	"time"
 
 	"rowlock/internal/clock"
@@ -11,7 +11,6 @@ import (
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/preparedlog"
-	"rowlock/internal/notify"
 )
 
 // LogBatch is owner.Config.Log.
@@ -59,7 +58,6 @@ func (a *Agent) Holdings(marks record.Marks) (api.Holdings, error) {
 type restoration struct {
 	mark    record.Mark
 	entries []*wire.Entry
-	done    chan struct{}
 }
 
 // A node asks the others again after a pause that grows from the first of these to the second.
@@ -81,57 +79,59 @@ func (a *Agent) restoreLost() {
 	}
 }
 
-// restoreSome restores the shards that are this node's to restore, and reports whether there may be more later.
+// restoreSome reads the logs that are this node's to restore, and reports whether there may be more later.
 func (a *Agent) restoreSome(m *placement.Map) (more bool) {
 	marks := m.LostMarks()
+	maps.DeleteFunc(marks, func(shard int, _ record.Mark) bool { return a.slots[shard].restoration.Load() != nil })
+	isRestoring := len(marks) < len(m.Lost()) // which may come to nothing
 	own, err := a.Holdings(marks)
 	if err != nil {
 		return true
 	}
-	for shard, h := range own {
-		if h.InMemory || h.Position == 0 {
-			delete(marks, shard)
-		}
-	}
-	var restoring sync.WaitGroup
-	defer restoring.Wait()
+	maps.DeleteFunc(marks, func(shard int, _ record.Mark) bool { return own[shard].InMemory || own[shard].Position == 0 })
+	best := map[int]uint64{}
 	for shard, all := range a.Peers.Holdings(a.ctx, marks).Complete {
 		if position := preparedlog.Restorable(all); position != 0 && own[shard].Position >= position {
-			restoring.Go(func() { a.readLog(shard, m.Shards[shard]) })
+			best[shard] = marks[shard].Log
 		}
 	}
-	return len(marks) > 0
+	if len(best) == 0 {
+		return len(marks) > 0 || isRestoring
+	}
+	a.promote(m, best)
+	logs, err := a.Prepared.Read(best)
+	if err != nil {
+		a.Log.Error("cannot read the log of prepared locks", "err", err)
+	}
+	for shard, entries := range logs {
+		a.slots[shard].restoration.Store(&restoration{marks[shard], entries})
+		a.Stir(shard)
+	}
+	return true
 }
 
-// readLog returns once the shard's worker has dealt with the log.
-func (a *Agent) readLog(shard int, s record.Shard) {
-	mark, promoted := s.Mark, notify.New()
-	a.Prepared.Promote(shard, mark.Log, max(s.Epoch, a.floor())+1, promoted.Send)
-	select {
-	case <-promoted:
-	case <-time.After(preparedlog.PromoteWithin):
+// promote is rule 6 of package preparedlog.
+func (a *Agent) promote(m *placement.Map, logs map[int]uint64) {
+	promoted, overdue := make(chan struct{}, len(logs)), time.After(preparedlog.PromoteWithin)
+	for shard, number := range logs {
+		a.Prepared.Promote(shard, number, max(m.Shards[shard].Epoch, a.floor())+1, func() { promoted <- struct{}{} })
 	}
-	entries, err := a.Prepared.Read(shard, mark.Log)
-	if err != nil {
-		a.Log.Error("cannot read a shard's prepared locks", "shard", shard, "err", err)
-		return
-	}
-	r := &restoration{mark, entries, make(chan struct{})}
-	a.slots[shard].restoration.Store(r)
-	a.Stir(shard)
-	select {
-	case <-r.done:
-	case <-a.ctx.Done():
+	for range logs {
+		select {
+		case <-promoted:
+		case <-overdue:
+			return
+		}
 	}
 }
 
 // restore is the worker's part. The Steer that follows claims the shard.
 func (a *Agent) restore(shard int, s record.Shard) {
-	r := a.slots[shard].restoration.Swap(nil)
+	r := a.slots[shard].restoration.Load()
 	if r == nil {
 		return
 	}
-	defer close(r.done)
+	defer a.slots[shard].restoration.Store(nil)
 	if !s.Lost() || s.Mark != r.mark {
 		return
 	}

@@ -279,5 +279,7 @@ func (n *Node) restore(shard int, s assignment) {
 	}
 	n.world.Logf("%s restores shard %d from the log %x", n.Name, shard, m.Log)
 	n.world.Restored++
-	must(0, n.Owner.Restore(shard, m.Mark, must(n.log.Read(shard, m.Log)), n.Clock()))
+	if entries, isThere := must(n.log.Read(map[int]uint64{shard: m.Log}))[shard]; isThere {
+		must(0, n.Owner.Restore(shard, m.Mark, entries, n.Clock()))
+	}
 }

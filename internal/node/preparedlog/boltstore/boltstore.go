@@ -77,8 +77,12 @@ func (s *Store) open() error {
 	if s.db != nil {
 		return nil
 	}
+	_, missing := os.Lstat(s.path)
 	db, err := bolt.Open(s.path, 0o600, &bolt.Options{Timeout: lockWithin, FreelistType: bolt.FreelistMapType})
 	if err != nil {
+		if errors.Is(missing, fs.ErrNotExist) {
+			_ = os.Remove(s.path) // a full disk may have taken a part of its first pages, and it would never open
+		}
 		return err
 	}
 	s.db = db
