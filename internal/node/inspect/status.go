@@ -61,7 +61,7 @@ func (in *Inspector) status(ctx context.Context, askNodes func(context.Context, 
 		problems = append([]string{err.Error()}, problems...)
 	}
 	lost := len(notReturning(s.Lost))
-	s.Risk, s.AwaitsRecovery = cmp.Or(risk(s), riskOfLogs(s)), s.Quorum && (s.Closed || lost > 0) && s.Serving+lost == s.Shards
+	s.Risk, s.AwaitsRecovery = strings.Trim(risk(s)+"; "+riskOfLogs(s), "; "), s.Quorum && (s.Closed || lost > 0) && s.Serving+lost == s.Shards
 	s.Ready, s.Problem = len(problems) == 0, strings.Join(problems, "; ")
 	return s
 }

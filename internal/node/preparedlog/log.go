@@ -36,12 +36,25 @@ type Log struct {
 	mu        sync.Mutex
 	isLoaded  bool
 	isSpoilt  bool // the store is to be emptied before the next commit
-	logs      map[id]*shardLog
+	logs      shelf
 	serial    uint64            // of the latest piece
 	unwritten uint64            // no commit has been tried with this piece, or a later one
 	writes    map[string][]byte // for the next commit
 	changed   []*shardLog       // since the last commit began
 	waiters   []func()          // for the next commit
+}
+
+// A shelf has logs by shard and number.
+type shelf map[uint32]map[uint64]*shardLog
+
+func (logs shelf) find(log id) *shardLog { return logs[log.shard][log.number] }
+
+func (logs shelf) add(log id) *shardLog {
+	if logs[log.shard] == nil {
+		logs[log.shard] = map[uint64]*shardLog{}
+	}
+	logs[log.shard][log.number] = &shardLog{id: log, branches: map[branchID]*branch{}}
+	return logs.find(log)
 }
 
 // A shardLog is one log, as it will be after the next commit.
@@ -64,17 +77,17 @@ type branch struct {
 
 // New returns a Log that takes nothing until it is loaded. wake is told that Commit has something to do, and must not block.
 func New(store Store, cluster string, wake func()) *Log {
-	return &Log{store: store, cluster: cluster, wake: wake, logs: map[id]*shardLog{}, writes: map[string][]byte{}, unwritten: 1}
+	return &Log{store: store, cluster: cluster, wake: wake, logs: shelf{}, writes: map[string][]byte{}, unwritten: 1}
 }
 
 // Load reads what earlier processes have left. After an error other than ErrLaterFormat the Log works, and is empty.
 func (l *Log) Load() error {
-	logs, serial := map[id]*shardLog{}, uint64(0)
+	logs, serial := shelf{}, uint64(0)
 	at := func(log id) *shardLog {
-		if logs[log] == nil {
-			logs[log] = &shardLog{id: log, branches: map[branchID]*branch{}}
+		if s := logs.find(log); s != nil {
+			return s
 		}
-		return logs[log]
+		return logs.add(log)
 	}
 	headers, err := read(l.store, l.cluster, func(id) bool { return true }, func(p piece) error {
 		serial = p.serial
@@ -113,7 +126,7 @@ func (l *Log) Take(batch *wire.Changes, answer func(*wire.Ack)) *wire.Ack {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	log := id{batch.Shard, batch.Stream}
-	s := l.logs[log]
+	s := l.logs.find(log)
 	isBegun := s != nil && s.answer != nil
 	switch {
 	case batch.Probe && isBegun:
@@ -150,14 +163,13 @@ func (l *Log) takeTrial(log id, answer func(*wire.Ack)) {
 
 // begin drops the earlier logs of the shard that are not whole. No mark names those, and their owners have given them up.
 func (l *Log) begin(log id) *shardLog {
-	for _, s := range l.logs {
-		if s.id == log || s.shard == log.shard && s.number < log.number && !s.whole {
+	for _, s := range l.logs[log.shard] {
+		if s.id == log || s.number < log.number && !s.whole {
 			l.drop(s)
 		}
 	}
-	l.logs[log] = &shardLog{id: log, branches: map[branchID]*branch{}}
 	l.writes[formatKey] = formatValue(l.cluster)
-	return l.logs[log]
+	return l.logs.add(log)
 }
 
 func (l *Log) takeBatch(s *shardLog, batch *wire.Changes, answer func(*wire.Ack)) {
@@ -232,7 +244,7 @@ func (l *Log) drop(s *shardLog) {
 		l.dropBranch(s, of)
 	}
 	l.writes[s.key()] = nil
-	delete(l.logs, s.id)
+	delete(l.logs[s.shard], s.number)
 }
 
 // Obsolete is rule 4. It is given what a shard's record has, and reports whether there is a log that no later record can name.
@@ -244,8 +256,8 @@ func (l *Log) Obsolete(shard int, epoch, named uint64) bool {
 }
 
 func (l *Log) obsolete(shard int, epoch, named uint64) (logs []*shardLog) {
-	for _, s := range l.logs {
-		if int(s.shard) == shard && s.number != named && s.number < max(named, epoch<<wire.FenceCountBits) {
+	for _, s := range l.logs[uint32(shard)] {
+		if s.number != named && s.number < max(named, epoch<<wire.FenceCountBits) {
 			logs = append(logs, s)
 		}
 	}
@@ -290,7 +302,7 @@ func (l *Log) beginCommit() commit {
 	defer l.mu.Unlock()
 	c := commit{writes: l.writes, waiters: l.waiters, resets: l.isSpoilt}
 	for _, s := range l.changed {
-		if s.isChanged = false; l.logs[s.id] != s {
+		if s.isChanged = false; l.logs.find(s.id) != s {
 			continue
 		}
 		if key := s.key(); s.owesWrite {

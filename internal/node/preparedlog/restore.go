@@ -42,7 +42,7 @@ func (l *Log) Position(shard int, number uint64) (uint64, error) {
 	if !l.isLoaded {
 		return 0, ErrNotLoaded
 	}
-	if s := l.logs[id{uint32(shard), number}]; s != nil && s.committed.whole {
+	if s := l.logs.find(id{uint32(shard), number}); s != nil && s.committed.whole {
 		return s.committed.restoredFor<<wire.FenceCountBits + s.committed.position, nil
 	}
 	return 0, nil
@@ -52,7 +52,7 @@ func (l *Log) Position(shard int, number uint64) (uint64, error) {
 func (l *Log) Promote(shard int, number, epoch uint64, done func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if s := l.logs[id{uint32(shard), number}]; s != nil {
+	if s := l.logs.find(id{uint32(shard), number}); s != nil {
 		s.restoredFor, s.owesWrite = max(s.restoredFor, epoch), true
 		l.noteChange(s)
 		l.waiters = append(l.waiters, done)
@@ -88,7 +88,7 @@ func (l *Log) Read(numbers map[int]uint64) (map[int][]*wire.Entry, error) {
 func (l *Log) Distrust(shard int, number uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if s := l.logs[id{uint32(shard), number}]; s != nil {
+	if s := l.logs.find(id{uint32(shard), number}); s != nil {
 		s.whole, s.committed.whole = false, false
 	}
 }
