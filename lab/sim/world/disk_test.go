@@ -115,3 +115,39 @@ func TestAKilledTransactionIsNotAttachedAfterItsKeyWasFree(t *testing.T) {
 		t.Error("it is attached, though a rival has had its key")
 	}
 }
+
+// Only the owner's disk has the Prepare of y. Its folder is missing at the first start, and is back at the second.
+func TestAFolderThatReturnsLateBringsBackNoUnansweredPrepare(t *testing.T) {
+	t.Parallel()
+	d, home, name := newBedWithStandbys(), wire.Home("x", 64), "y"
+	for wire.Home(name, 64) != home {
+		name += "y"
+	}
+	d.prepared(d.Clients[0], "x", home)
+	holders, y := d.etcd.shards[home].holders, d.begin(d.Clients[0])
+	d.take(y, home, 2)
+	d.HarmDisk(holders[1], true, 100*time.Millisecond)
+	y.prepare(name, func(error) {})
+	d.run(50 * time.Millisecond)
+	d.Crash(&y.client.Process, true)
+	d.StopAll(true, time.Second)
+	d.run(10 * time.Millisecond)
+	disk := d.disks[holders[0].machine]
+	folder := maps.Clone(disk.synced)
+	clear(disk.synced)
+
+	d.runUntil(func() bool { return !d.Lost(home) })
+	for _, n := range d.Nodes { // so the mark keeps its log
+		d.HarmDisk(n, true, 8*time.Second)
+	}
+	if d.run(7 * time.Second); !d.canTake(keyspace.Table(home), keyspace.Int(2)) {
+		t.Fatal("the standby's log has y")
+	}
+	d.StopAll(true, time.Second)
+	d.run(10 * time.Millisecond)
+	disk.synced = folder
+	d.run(8 * time.Second)
+	if d.outcomeOf(d.begin(d.Clients[1]).attach, name) == nil {
+		t.Error("it is attached, though a rival has had its key")
+	}
+}
