@@ -106,5 +106,13 @@ Of 30,000 simulated seeds, eight failed before and eight after.
   An owner could decline to queue a call that is sure to time out, which would save about half of that. Its client would then have to ask again once anybody waited for its transaction. That was not built.
 - **Retries that cannot be slowed.** A deadline on each attempt allows a pause of 0.25 s, and a retry within one transaction none: [that bug is open](bugs/retries-under-deadlines-are-hardly-slowed.md).
 - **An account at ten times its capacity** still costs its bystanders four times their calm p99, and six times with merchants, if node and generator share cores. That is the collectors, which mark 20,000 waiting callers. With `GOGC=off` in both, single runs had 0.97 and 2.1 ms, against 2.3 and 3.6, and 0.96 when calm.
-  With cores of their own and one of the two collectors on, they had 1.2 to 1.3 ms and 2.4 ms. With both on, five runs on another machine had 1.7 to 2.7 ms and 3.7 to 7.2 ms. In the sale, `GOGC=400` gave 5.9 and 6.9 ms against 7.4 and 22 on a busy host. So a node might collect less often while its heap grows. That was not built.
+  With cores of their own and one of the two collectors on, they had 1.2 to 1.3 ms and 2.4 ms. With both on, five runs on another machine had 1.7 to 2.7 ms and 3.7 to 7.2 ms. In the sale, `GOGC=400` gave 5.9 and 6.9 ms against 7.4 and 22 on a busy host. A node now [collects less often while its heap grows](#fewer-collections-in-a-rush).
 - **Calling callers back** when their queue has room would spare the retries that come during the rush, a quarter of its attempts. It needs a new message, and state for each caller at both ends. It was not built.
+
+## Fewer collections in a rush
+
+A node allowed 16 MiB of garbage until it had 32 MiB to mark. So while buyers piled up it marked them every 0.3 to 0.6 s, for 10 to 34 ms each time, and freed little. That is 3% of the rush, and so all of a p99.
+Now, if the part of the heap that has pointers has grown by 4 MiB since the last collection, the next comes only after eight times the heap, or 256 MiB.
+
+With 5,000 buyers a second for five items, on two cores, a node collected twice where it had five times. Its peak RSS was 93 MiB, against 71. The p99 on that busy machine was 6 to 28 ms either way.
+A first version wanted growth by 8 MiB, half of the allowance, and never applied: Go begins a collection well before the allowance is used.

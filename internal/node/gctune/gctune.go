@@ -1,8 +1,8 @@
 // Package gctune suits Go's garbage collector to a node. Go's default lets the heap double: a small one is then
 // collected too often, and a large one wastes gigabytes.
 //
-// After each collection it allows 16 MiB of garbage, or 40% of the heap if that is more. A node under pressure, or with much to mark,
-// allows up to 256 MiB. GOGC and GOMEMLIMIT, if they are set, override all this.
+// After each collection it allows 16 MiB of garbage, or 40% of the heap if that is more. A node allows up to 256 MiB under pressure,
+// or while it has much to mark or that grows quickly. GOGC and GOMEMLIMIT, if they are set, override all this.
 package gctune
 
 import (
@@ -19,6 +19,8 @@ const (
 	// smallHeap is collected so soon that doing it less often would gain nothing.
 	smallHeap = 32 << 20
 
+	// startingHeap is more than a node has before its first callers.
+	startingHeap = 10 << 20
 	// allElse is what docs/operations.md tells operators to allow besides the locks.
 	allElse = 512 << 20
 	// uncounted is what a node can have beyond the limit that it gives Go: its binary, and what it allocates during
@@ -28,6 +30,9 @@ const (
 
 // These are, like the collector, the whole process's.
 var tuning, overloaded, limiting atomic.Bool
+
+// marked is how much of the heap had pointers when it was last tuned.
+var marked atomic.Int64
 
 // Start tunes the collector for as long as the process lasts.
 func Start(lockMemory int64) {
@@ -68,11 +73,15 @@ func retune(int) {
 func tune() {
 	garbage, live := int64(usualGarbage), max(LiveHeap(), 1)
 	most := 4 * live
+	toMark := read("/gc/scan/heap:bytes")
+	grown := toMark - marked.Swap(toMark)
 	if overloaded.Load() && live > smallHeap/2 {
 		garbage, most = pressureGarbage, pressureGarbage
+	} else if grown >= usualGarbage/4 && live > startingHeap {
+		garbage, most = pressureGarbage, 8*live // calls are piling up, as in a rush. Each collection would mark them again, and free little
 	} else if limiting.Load() {
 		garbage = max(garbage, pressureGarbage-live) // an offender that has grown the heap already must not double it
-	} else if read("/gc/scan/heap:bytes") > smallHeap {
+	} else if toMark > smallHeap {
 		garbage = pressureGarbage // as with thousands of waiting calls. To mark those every second would show in everybody's p99
 	}
 	debug.SetGCPercent(int(max(100*min(garbage, most)/live, 40)))

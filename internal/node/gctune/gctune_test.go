@@ -16,3 +16,16 @@ func TestAnOverloadPutsOffTheVeryNextCollection(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeapOfPointersIsLeftAloneOnlyWhileItGrows(t *testing.T) {
+	allowsMuch := func() bool {
+		runtime.GC()
+		tune()
+		return read("/gc/heap/goal:bytes")-LiveHeap() > 4*usualGarbage
+	}
+	allowsMuch()
+	defer runtime.KeepAlive(make([]*int, smallHeap*3/4/8))
+	if grown, settled := allowsMuch(), allowsMuch(); !grown || settled {
+		t.Errorf("it allows much garbage after the heap has grown: %t; and after it has stopped: %t", grown, settled)
+	}
+}
