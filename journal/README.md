@@ -85,6 +85,7 @@ These entries were written for the present core.
 | [weakened-rules-of-the-queues](weakened-rules-of-the-queues.md) | three rules are restored at a cost in speed, and two give way |
 | [hot-keys-far-away](hot-keys-far-away.md) | in a crowd a call waits at one key, so that overloaded keys stay busy and cost the others little |
 | [increments](increments.md) | a mode for credits, so the modes are no longer in one order |
+| [hand-overs](hand-overs.md) | a client through which a hot key passes quickly keeps a thread awake |
 | [phases](phases.md) | a busy key serves each sharing mode in one body, and how a key is known to be busy |
 | [porting-scenes-of-calls](porting-scenes-of-calls.md) | what the scenes of calls and grants found in the third core, and which of them changed |
 | [porting-scenes-of-waits](porting-scenes-of-waits.md) | what yields, long leases and the meter of steps found in the third core |

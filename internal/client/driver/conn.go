@@ -69,7 +69,7 @@ func (c *conn) read() (err error) {
 // receive is a transport.Handler. It takes one message, and those that arrived with it.
 func (c *conn) receive(message []byte, now clock.Time) error {
 	d, reply := c.driver, &c.driver.reply
-	first := c.echo == 0
+	first, handedOver := c.echo == 0, false
 	for more := true; more; message, more = c.stream.Next() {
 		if err := reply.Decode(message); err != nil {
 			return fmt.Errorf("malformed reply: %w", err)
@@ -80,9 +80,13 @@ func (c *conn) receive(message []byte, now clock.Time) error {
 			}
 			c.echo = echo
 		}
+		handedOver = handedOver || reply.WaitedNs > 0 && reply.Status == wire.Status_OK && reply.Blocker == nil
 		if d.holder.Receive(c.link, c, reply, now); reply.Kind == wire.Kind_RELAY {
 			d.follow(c, reply, now)
 		}
+	}
+	if handedOver && d.readers != nil {
+		d.readers.NoteHandOver()
 	}
 	c.noteLosses(now)
 	c.paced.Store(reply.PaceNs > 0)

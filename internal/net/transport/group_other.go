@@ -33,3 +33,6 @@ func (*Group) Recall() {}
 
 // RoomForGroups returns 0, since nothing spins here.
 func RoomForGroups(int, clock.Time) int { return 0 }
+
+// NoteHandOver does nothing here.
+func (*Group) NoteHandOver() {}

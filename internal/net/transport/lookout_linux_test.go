@@ -14,17 +14,23 @@ import (
 
 func TestAProcessHasLookoutsOnlyIfItIsBusyAndHasCoresToSpare(t *testing.T) {
 	for name, c := range map[string]struct {
-		reads, busy float64
-		cores, want int
+		reads, handOvers, busy float64
+		cores, want            int
 	}{
-		"quiet":         {5_000, 1, 32, 0},
-		"busy":          {15_000, 1, 8, 1},
-		"very busy":     {500_000, 10, 32, mostLookouts},
-		"few cores":     {15_000, 0.5, 7, 0},
-		"too few would": {60_000, 1, 8, 0},
-		"cores in use":  {15_000, 22, 32, 0},
+		"quiet":         {5_000, 0, 1, 32, 0},
+		"busy":          {15_000, 0, 1, 8, 1},
+		"very busy":     {500_000, 10_000, 10, 32, mostLookouts},
+		"few cores":     {15_000, 0, 0.5, 7, 0},
+		"too few would": {60_000, 0, 1, 8, 0},
+		"cores in use":  {15_000, 0, 22, 32, 0},
+
+		"a hot key":                 {9_000, 5_000, 1, 4, 1},
+		"a slow one":                {9_000, 500, 1, 4, 0},
+		"a hot key, and many reads": {60_000, 20_000, 1, 4, 1},
+		"a hot key on two cores":    {9_000, 5_000, 0.2, 2, 0},
+		"a hot key on busy cores":   {9_000, 5_000, 2, 4, 0},
 	} {
-		if n := lookoutsFor(c.reads, c.busy, c.cores); n != c.want {
+		if n := lookoutsFor(c.reads, c.handOvers, c.busy, c.cores); n != c.want {
 			t.Errorf("%s: %d lookouts, want %d", name, n, c.want)
 		}
 	}

@@ -1,0 +1,26 @@
+# A client keeps a thread awake while a hot key passes through it
+
+- **Problem.** One hand-over of a hot key took 85 to 130 µs, where two packets take 8 to 27. The goal was 40, and 1.5 times the rate of `hot`.
+- **Options.** Give such a client a [lookout](spinning.md) though it has few cores or replies; let that lookout read by itself; send the hot key's release first; let a call that has waited skip the client's batching.
+- **Choice.** The first, from 4,000 hand-overs a second.
+- **Deciding number.** On four cores a hand-over takes 0.45 to 0.6 of the time.
+- **Status.** It stands. **The goal for `hot` is missed.**
+
+*The code of what lost.* [hand-overs.patch](figures/hand-overs.patch) has the switches. All measurements were model-run.
+
+## The runs
+
+    rowlock bench fee --fee-callers 16 --hold 0 --rate 1 --no-day --fee-call with --keys 1 --nodes 1
+
+Node and generator shared four cores of a busy virtual machine. Figures are µs for a hand-over, from runs of 1.5 to 2 s in turn.
+
+| | in a quiet minute | in a busy one | the client's cores |
+| --- | --- | --- | --- |
+| before | 90, 107 | 104 to 131 | 1.2 |
+| a lookout (**kept**) | 46, 48 | 60 to 75 | 1.7 |
+| that reads by itself | | 68 to 81; in another sitting 55 to 73, against 63 to 76 | 1.5 |
+| that skips its last look at the sockets | 48, 61, against 46, 57 | | 1.8 |
+| and no batching for a call that has waited | 52, 56 | | 1.8 |
+
+The node already spun. The client did not: lookouts took eight cores and 10,000 reads a second, since on four cores they had not helped the night.
+But there a wake-up delays one caller, and here it delays the whole queue.
