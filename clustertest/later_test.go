@@ -71,7 +71,7 @@ func TestReleaseLaterSharesTheNextRequestsPacket(t *testing.T) {
 		}
 		txn.ReleaseLater()
 	}
-	if n := writes.Load(); n >= 2*txns {
+	if n := writes.Load(); n >= 3*txns/2 {
 		t.Errorf("%d transactions took %d writes", txns, n)
 	}
 }

@@ -47,12 +47,18 @@ func (d *Driver) patienceOf(t *holder.Txn, c *Call, now clock.Time) time.Duratio
 // ReleaseLater starts the release c of a borrowed t, and returns. Once the owners have answered, c is freed and t goes to Config.Released.
 func (d *Driver) ReleaseLater(t *holder.Txn, c *Call) {
 	d.With(func(h *holder.Holder, now clock.Time) {
-		if c.unattended = t; t.UnhinderedFor(now) > 0 && !t.IsPrepared() {
-			d.riders.patience = laterWithin
-		}
+		c.unattended, d.riders.patience = t, laterPatience(t, now)
 		h.Start(t, &c.Call, now)
 		d.riders.patience = 0
 	})
+}
+
+// laterPatience is 0 for keys that are in demand, and for locks that no lease would end if the process died meanwhile.
+func laterPatience(t *holder.Txn, now clock.Time) time.Duration {
+	if t.UnhinderedFor(now) == 0 || t.IsPrepared() {
+		return 0
+	}
+	return laterWithin
 }
 
 func (d *Driver) endUnattended(c *Call) {

@@ -8,6 +8,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/holder"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/transport"
 	"rowlock/internal/net/wire"
 )
@@ -122,5 +123,24 @@ func TestAReleaseThatNobodyWaitsForHasMorePatience(t *testing.T) {
 		if early := link.waits > 0 && d.writesAt(now.Add(link.waits-1)) > 0; early || d.writesAt(now.Add(link.waits)) != 1 {
 			t.Errorf("%s: it does not leave after %v; early: %v", name, link.waits, early)
 		}
+	}
+}
+
+func TestAPreparedTransactionsReleaseWaitsForNoRide(t *testing.T) {
+	_, addr := startNode(t, "ours/1", "127.0.0.1:0", "")
+	d, txn := startPool(t, addr).Pick(0, clock.Now()), &holder.Txn{Seq: lastSeq.Add(1)}
+	lock, prepare := NewCall(), NewCall()
+	_ = lock.SetLock(d.Shards(), 0, keyspace.Exclusive, false, []keyspace.Key{keyspace.Int(1)})
+	_ = prepare.SetPrepare("payment")
+	for _, step := range []struct {
+		call *Call
+		want time.Duration
+	}{{lock, laterWithin}, {prepare, 0}} {
+		_ = d.DoWithin(t.Context(), txn, step.call, time.Second) // even a Prepare that has failed may have taken effect
+		d.With(func(_ *holder.Holder, now clock.Time) {
+			if got := laterPatience(txn, now); got != step.want {
+				t.Errorf("its release may wait for %v, want %v", got, step.want)
+			}
+		})
 	}
 }

@@ -19,7 +19,7 @@ func TestAProcessHasLookoutsOnlyIfItIsBusyAndHasCoresToSpare(t *testing.T) {
 	}{
 		"quiet":         {5_000, 0, 1, 32, 0},
 		"busy":          {15_000, 0, 1, 8, 1},
-		"very busy":     {500_000, 10_000, 10, 32, mostLookouts},
+		"very busy":     {500_000, 10_000, 10, 32, usualLookouts},
 		"few cores":     {15_000, 0, 0.5, 7, 0},
 		"too few would": {60_000, 0, 1, 8, 0},
 		"cores in use":  {15_000, 0, 22, 32, 0},
@@ -30,8 +30,16 @@ func TestAProcessHasLookoutsOnlyIfItIsBusyAndHasCoresToSpare(t *testing.T) {
 		"a hot key on two cores":    {9_000, 5_000, 0.2, 2, 0},
 		"a hot key on busy cores":   {9_000, 5_000, 2, 4, 0},
 	} {
-		if n := lookoutsFor(c.reads, c.handOvers, c.busy, c.cores); n != c.want {
+		if n := lookoutsFor(c.reads, c.handOvers, c.busy, c.cores, 4); n != c.want {
 			t.Errorf("%s: %d lookouts, want %d", name, n, c.want)
+		}
+	}
+}
+
+func TestAProcessWithManyClientsHasMoreLookoutsIfTheyFit(t *testing.T) {
+	for cores, want := range map[int]int{32: mostLookouts, 16: 4, 12: usualLookouts} {
+		if n := lookoutsFor(500_000, 0, 4, cores, 200); n != want {
+			t.Errorf("%d lookouts on %d cores, want %d", n, cores, want)
 		}
 	}
 }
