@@ -70,8 +70,9 @@ func TestReleaseLaterSharesTheNextRequestsPacket(t *testing.T) {
 			t.Fatal("a call has overtaken the release before it")
 		}
 		txn.ReleaseLater()
+		time.Sleep(100 * time.Microsecond) // or even a release that is sent at once could share a write
 	}
-	if n := writes.Load(); n >= 3*txns/2 {
+	if n := writes.Load(); n >= 2*txns*9/10 {
 		t.Errorf("%d transactions took %d writes", txns, n)
 	}
 }

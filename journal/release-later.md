@@ -21,7 +21,7 @@ Three runs each in turn, in a network namespace, so that TCP's count is only our
 | 100 | `Release` | 225, 224, 225 | 323, 345, 350 |
 | | `ReleaseLater` | 200, 198, 201 | 325, 316, 296 |
 
-On loopback, nodes that sleep between packets saved next to nothing: 260 and 269 µs against 260 and 252. [thin-clients.md](thin-clients.md) has a node that is full.
+On loopback, nodes that sleep between packets saved next to nothing: 260 and 269 µs against 260 and 252. [A node that is full](thin-clients.md#the-result) saves about a quarter, under `uniform`.
 
 ## Who does not wait
 

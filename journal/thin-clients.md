@@ -3,8 +3,8 @@
 - **Problem.** With 200 clients the night's p99 was 5 ms, where four have 1.1. One process at 100,000 a second had 7 to 85 ms. A node spent 22 µs on a thin client's transaction, and the client about 100.
 - **Options.** Other rules for spinning, and for a node's further threads; spinners that move to idle cores; fewer packets, hand-offs and collections.
 - **Choice.** Only the share of idle cores says whether to spin. A node adds threads one at a time, and keeps Go's monitor asleep. Clients have [`ReleaseLater`](release-later.md), [callers that lead](leading-callers.md), and less garbage.
-- **Deciding number.** With 200 clients the median falls from 1.3 ms to 0.48, and the p99 from 5.1 to 2.4, once lookouts no longer give up.
-- **Status.** It stands. **The goals for CPU are missed.** [What is left](#what-stands-in-the-way) is packets and cold caches.
+- **Deciding number.** With 200 clients the p99 falls from 5.8 ms to 1.8, and the median from 1.5 to 0.37. Most of that is from lookouts that no longer give up.
+- **Status.** It stands. **The goals for CPU are missed, and that of 3 ms at 100,000 a second.** [What is left](#what-stands-in-the-way) is packets and cold caches.
 
 *The code of what lost.* [thin-clients.patch](figures/thin-clients.patch), for d968e9c8 with `ReleaseLater`, has the variants behind environment variables, and the counters.
 
@@ -13,6 +13,26 @@ All runs are model-run. Those with 200 clients or 100,000 a second had a 32-core
     rowlock bench night --no-day --clients 200                                              # with --rows in proportion to --duration
     rowlock bench night --no-day --tables 3 --nodes 8 --key-skew 0.3 --rate 100000
     rowlock bench uniform --nodes 1 --clients 200 --callers 400 --server-cores 5 --generator-cores 6-12
+
+## The result
+
+Three runs each in turn, after 3 s of warm-up. The new version is 996c1973 but for a few other changes, and a poller's yield of the same 5 ms. Its five lookouts were set by a switch.
+
+| | b8a2a260 | now | goal |
+| --- | --- | --- | --- |
+| 200 clients, 4 s: p99, ms | 8.4, 5.8, 5.6 | 1.84, 2.00, 1.79 | 0.35 of it: met, at 0.22, 0.35 and 0.32 |
+| the same with three lookouts | | 2.19, 2.51, 2.04 | |
+| CPU of nodes + generator, µs | 138 + 263 | 114 + 293; with three, 114 + 244 | |
+| 100,000 a second, 8 s: p99, ms | 204, 145, 2.5 | 16.6, 3.1, 3.8 | 3: **missed** |
+| a full node with 200 clients, µs | 24.0, 22.2, 22.2 | 31.1, 19.2, 21.2 | 16: **missed** |
+| with `ReleaseLater` | | 16.2, 15.7, 14.2 | 10: **missed** |
+| its clients, µs | 114, 106, 100 | 142, 103, 108 | half: **missed** |
+| with `ReleaseLater` | | 89, 83, 78 | |
+| the night with four clients, 3 s: p99, ms | 1.38, 1.08, 1.38 | 1.57, 1.22, 1.25 | |
+| its nodes' CPU, µs | 87, 86, 85 | 93, 95, 95 | |
+
+The last row is a loss. Before the poller yielded it was 85. We take it that spinners now keep more of their cores, since four whole cores are 100 µs.
+The episodes of 145 and 204 ms had slow calls and little lateness, and **were not traced.** The new version had none in these runs, which is too few to say that they have gone.
 
 ## Where the time went
 
@@ -38,7 +58,7 @@ A trace of the scheduler showed who took the cores: the nodes' threads, which Li
 | no rule of crowding (**kept**) | 447, 473, 489 | 2.9, 2.5, 2.3 | 131 + 250 |
 | that, and a node's wake-ups go through a second wait, which Linux does not pull to the sender's core | 489 | 2.7 | 132 + 250 |
 | that, and a node has at most two threads | 483, 471 | 3.3, 2.9 | 112 + 247 |
-| at most three, and five lookouts | 365, 393 | 2.5, 2.0 | 117 + 287 |
+| at most three, and five lookouts (**kept,** in a process with many clients) | 365, 393 | 2.5, 2.0 | 117 + 287 |
 | a node's further threads spin on while they find work | 635, 671 | 5.6, 5.2 | 387 + 258 |
 
 The night with four clients stayed at 1.1 ms. So the rule has gone, and the gauge of idle cores decides alone. It also stopped a spinner whose host was short of cores. We have no run that shows whether that helped.
@@ -58,18 +78,20 @@ The poller now yields every 5 ms. In a trial with 4 ms, four nodes on three core
 ## Collections
 
 At 100,000 a second the p99 is 2.3 ms without collections in the generator. Each takes 6 to 17 ms, of which 0.5 to 4 pass in stopping 32 threads, and those of b8a2a260 came every 1.4 s. So they touch about 1% of the transactions, and the p99 falls on either side.
-After a pile, such as that of a cold start, there is more to mark, and one took 59 ms.
+After a pile, such as that of a cold start, there is more to mark, and one took 59 ms. Three collections later the client keeps under 2 MiB of it.
 A call now uses its packed keys again. That takes the garbage from 730 bytes a transaction to 530, and the collections to one in 2 s. The client's part of what is left is its `Txn`, of about 180 bytes.
 
 ## The calm nights with a p99 of 43 and 102 ms
 
-In a run of 5 s, one stall of 90 ms is enough for the first. We did not have those two runs, but saw about thirty like them. In nearly all, most of the slowest 1% lay in one episode. There are three causes, and one thing that makes each worse.
+In a run of 5 s, one stall of 90 ms is enough for the first. We did not have those two runs, but saw over ten like them. In nearly all, most of the slowest 1% lay in one episode. There are three causes, and one thing that makes each worse.
 
 | | how it shows |
 | --- | --- |
 | The host takes cores away. | Two nights had 19 and 11 ms with `stolen_cores` of 3, and the other ten 1.0 to 1.4 ms with none. |
 | A collection, in a node or in the generator, on cores that are nearly full. | Of two episodes that we profiled, one began with an owner's and then another node's, and the other had the generator's. |
 | With over 64 links, an owner takes a stall for [a crowd](one-core-owner.md), and paces new transactions for about a second. | We infer this from a plateau of 16 to 25 ms with no lateness, which went once the warm-up outlasted the connecting of the clients. |
+
+Our own counters caused a dozen more, by reading `/proc` as the run began. We took those for the product's until a profile showed the machine idle.
 
 **A pile is slow because its memory is new.** Each waiting transaction has a goroutine, a stack and a call, and a first touch of a page takes 2.5 µs or more. In an episode, page faults were up to a third of the generator's time.
 After we stopped the generator for 20 ms, the slowest transaction took 39, 30 and 57 ms. With 100 MiB touched beforehand it took 29, 27 and 28. Without admission's window it took 38, 37 and 34, so that was a wrong guess.
