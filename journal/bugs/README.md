@@ -349,6 +349,7 @@ These are fixed.
 |  | [A draining standby was dismissed once its owner had turned a successor down](a-draining-standby-left-when-its-owner-turned-a-successor-down.md) |
 |  | [A move that failed after the freeze cost the shard its standby](a-move-that-failed-at-its-end-cost-the-standby.md) |
 |  | [An owner with a lossy link dropped its healthy standbys](an-owner-with-a-lossy-link-dropped-its-standbys.md) |
+|  | [A range that absorbed packed keys in slices miscounted its holding](a-slice-of-packed-keys-miscounted-later-records.md) |
 
 ## Fixed
 

@@ -172,7 +172,7 @@ func (c *cut) candidates(h *Holding, visit func(*record)) {
 	for place := range h.trees {
 		h.trees[place].meet(&all, modes, nil, func(r *record) bool {
 			h.store.looks++
-			if _, found := r.keys.firstIn(all.Range); r.call >= c.first && (found || r.form != Keys) {
+			if _, found := r.keys.firstIn(all.Range); c.first <= r.call && r.call <= c.last && (found || r.form != Keys) {
 				visit(r)
 			}
 			return true

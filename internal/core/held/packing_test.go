@@ -95,3 +95,18 @@ func TestLargePackedHoldingIsChangedWithoutALookAtEachKey(t *testing.T) {
 		}
 	})
 }
+
+func TestASliceOfPackedKeysLeavesLaterRecordsAlone(t *testing.T) {
+	r := newRig(plenty, usualLimits)
+	r.sizes.pack, r.sizes.looks = 1, 2*looksPerPackedKey
+	b := r.Begin()
+	r.lock(b, keyspace.KeyShare, keysFrom(2, 4, 2)...)
+	r.lock(b, shared, key(1), key(2), key(20))
+	h, _ := r.begin(b, testTable)
+	r.ask.Floor, r.ask.Claims = 2, []Claim{{Form: Explicit, Mode: exclusive, Range: keyspace.Range{Lo: key(0), Hi: key(9)}}}
+	expect(t, r.finish(h), Fits)
+	for r.begin(b, testTable); r.OutOfLooks(); r.begin(b, testTable) {
+		checkHolding(t, h)
+	}
+	must(t, h.Entries() == 3 && b.Weight() == 8, "%d entries are left, and weigh %d", h.Entries(), b.Weight())
+}
