@@ -37,7 +37,8 @@ func (t *Txn) lostNothing(ctx context.Context) bool {
 // takeGrant follows each request for locks that has succeeded. began is from before the call, since a rollback may free the grant before that returns.
 func (t *Txn) takeGrant(table Table, mode Mode, g *holder.Grant, began grants.Moment) Grant {
 	return Grant{
-		Fence: g.Fence, Cluster: g.Cluster, Ranges: g.Ranges, RangeModes: g.RangeModes, Entries: g.Entries, Waited: g.Waited, Truncated: g.Truncated,
+		Fence: g.Fence, Cluster: g.Cluster, Ranges: g.Ranges, RangeModes: g.RangeModes, Entries: g.Entries, Budget: g.Budget,
+		Waited: g.Waited, Truncated: g.Truncated,
 		table: table, mode: mode, shards: t.driver.Shards(), fences: g.Fences, txn: t, call: grants.Span{From: began, To: t.log.Now()},
 	}
 }

@@ -20,6 +20,9 @@
 // range in that mode that covers them, gaps included. So it can lock any number of rows in bounded memory, and keys outside
 // the range stay free. Keys in the sharing modes are never widened; past the exact limit they fail with [ErrLimit].
 //
+// The budget is 10,000 by default. Under an adaptive one (see [TableSettings]) up to 16 million keys stay exact, so a scattered settlement blocks only its own rows.
+// That falls to 10,000 for consecutive integers, when lock memory runs short, and for one call of over 500,000 keys.
+//
 // # Deadlocks
 //
 // Every cycle of waiting transactions is broken, usually within milliseconds, by failing one member's calls
@@ -120,6 +123,9 @@ type Grant struct {
 	// Entries is what it retains in the table: one for a key, and two for a range. Keys inside a range that was asked for
 	// may count until the transaction's next call in that table.
 	Entries int
+	// Budget is the one that applied to this call. An adaptive budget is 16,000,000, or 10,000 for a call at which it has fallen.
+	// It can be 0 for a call of no keys.
+	Budget int
 	// Waited is how long the call stood in a queue. Of a LockAll, it is the wait of all its requests in that table.
 	Waited time.Duration
 	// Truncated says that a limit has made LockAvailable leave out keys that were free.

@@ -13,6 +13,8 @@ type TableSettings struct {
 	Name string
 	// Budget is how many keys a transaction keeps exact in the table, before they are coarsened.
 	Budget int
+	// Adaptive gives the table an adaptive budget, which keeps scattered keys exact while there is memory. It is ignored if Budget is set.
+	Adaptive bool
 	// ExactLimit caps the keys that cannot be coarsened. It is never below the budget.
 	ExactLimit int
 	// Policy is how to coarsen: "single-range" or "keep-gaps".
@@ -33,12 +35,13 @@ func (c *Client) SetTable(ctx context.Context, table Table, settings TableSettin
 		Table       string `json:"table"`
 		Name        string `json:"name"`
 		Budget      int    `json:"budget"`
+		Adaptive    bool   `json:"adaptive"`
 		ExactLimit  int    `json:"exact_limit"`
 		Policy      string `json:"policy"`
 		MaxQueue    int    `json:"max_queue"`
 		IdleLimitMs int64  `json:"idle_limit_ms"`
 	}{
-		table.String(), settings.Name, settings.Budget, settings.ExactLimit, settings.Policy, settings.MaxQueue,
+		table.String(), settings.Name, settings.Budget, settings.Adaptive, settings.ExactLimit, settings.Policy, settings.MaxQueue,
 		cmp.Or(settings.IdleLimit.Milliseconds(), int64(cmp.Compare(settings.IdleLimit, 0))), // rounded to 0, it would clear the limit
 	}
 	return c.drivers.Admin(ctx, "/v1/tables", change, new(json.RawMessage))

@@ -15,7 +15,7 @@ import (
 	"rowlock/lab/local/localtest"
 )
 
-const defaultBudget = 10_000
+const settlementBudget = 10_000
 
 func liveHeap() int64 {
 	var stats runtime.MemStats
@@ -25,7 +25,7 @@ func liveHeap() int64 {
 }
 
 func TestASettlementRetainsOnlyTheBudget(t *testing.T) {
-	cluster := localtest.Start(t, local.Config{LockMemory: 16 << 20})
+	cluster := localtest.Start(t, local.Config{Budget: settlementBudget, LockMemory: 16 << 20})
 	c := dial(t, cluster)
 	rss := func(s api.Stats) int64 { return s.RSS }
 	// Calls of 10 go through many more coarsenings a call, and each is a round trip: `rowlock bench` does all 8M.
@@ -57,7 +57,7 @@ func settleRows(t *testing.T, txn *rowlock.Txn, table rowlock.Table, rows, perCa
 			keys[i] = rowlock.Int(3 * (row + int64(i)))
 		}
 		grant, err := txn.Lock(t.Context(), table, x, keys...)
-		if err != nil || grant.Entries > defaultBudget+2 {
+		if err != nil || grant.Entries > settlementBudget+2 {
 			t.Fatalf("at row %d: %d entries, %v", row, grant.Entries, err)
 		}
 	}

@@ -53,7 +53,7 @@ func TestWorkersAreOneTransaction(t *testing.T) {
 			t.Fatalf("a worker is %v, and its creator %v", w.ID(), creator.ID())
 		}
 		lock(t, w, table, x, 0) // which they all have
-		if g := lock(t, w, table, x, 10*i); (len(g.Ranges) > 0) != (i == sharedBudget) || g.Fence == 0 || g.Cluster == "" {
+		if g := lock(t, w, table, x, 10*i); (len(g.Ranges) > 0) != (i == sharedBudget) || g.Fence == 0 || g.Cluster == "" || g.Budget != sharedBudget {
 			t.Fatalf("with %d keys under one budget of %d, a worker gets %+v", i+1, sharedBudget, g)
 		}
 		workers = append(workers, w)

@@ -76,6 +76,7 @@ These entries were written for the present core.
 | [measuring-the-release](measuring-the-release.md) | a suite for each goal, the peers' best settings, and what the rehearsals showed |
 | [the-third-core](the-third-core.md) | fewer mechanisms, under a changed contract |
 | **The lock table** | |
+| [adaptive-budget](adaptive-budget.md) | a budget can be large, and fall where coarsening is free or needed |
 | [packed-holdings](packed-holdings.md) | a large holding is packed into sorted leaves, and each key keeps its call |
 | [records](records.md) | records name their call; a segmented hash table, runs and logs |
 | [steps-under-a-raised-budget](steps-under-a-raised-budget.md) | records keep their gains, and gaps are chosen from a sample |

@@ -113,6 +113,8 @@ Of 34,000 seeds, 16 broke a promise with packing and 14 without. All were late c
 
 ## What is left
 
+[The adaptive budget](adaptive-budget.md) has later figures for bystanders, for keeping gaps and for rows a second.
+
 - **Bystanders' p99.** It is 2.4 to 2.6 times the calm one beside a settlement at full speed, and was 3.3 to 3.7 times in `bench scattered`.
   The likely cause is that a node has one thread for all its links. That thread looks up and stores each key at the owner, and again at the standby: 0.4 to 1 ms for a call, 400 times a second.
   Shorter steps alone do not seem to cure it. At one rate of rows, a request's p99 inside the owner was 0.77 to 1.3 ms in calls of 1,000, 0.64 to 0.77 ms in calls of 250, and 0.24 to 0.35 ms with no settlement. That host was too starved to show the whole wait.

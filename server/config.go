@@ -66,10 +66,12 @@ type Founding struct {
 	Budget int
 	// ExactLimit caps the keys that cannot be coarsened. The default is the budget.
 	ExactLimit int
+	// Adaptive gives it an adaptive budget, which keeps scattered keys exact while there is memory. It is ignored if Budget is set.
+	Adaptive bool
 }
 
 func (f Founding) defaults() record.Settings {
-	return record.Settings{Budget: f.Budget, ExactLimit: f.ExactLimit}
+	return record.Settings{Budget: f.Budget, ExactLimit: f.ExactLimit, Adaptive: f.Adaptive}
 }
 
 func (c Config) forNode() (node.Config, error) {

@@ -67,7 +67,7 @@ func faultCommand() *cobra.Command {
 	var path, clockAddr string
 	var part int32
 	var fault chaos.OutsideFault
-	clients := traffic.Client{Budget: keyspace.DefaultBudget}
+	clients := traffic.Client{Budget: keyspace.LeastBudget}
 	cmd := &cobra.Command{
 		Use:   "fault NAME --out FILE" + history.Suffix,
 		Short: "Record a fault that comes from outside",

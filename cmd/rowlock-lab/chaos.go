@@ -55,7 +55,7 @@ func init() {
 	f.BoolVar(&cfg.Sharded, "sharded", false, "add traffic on sharded tables")
 	f.BoolVar(&cfg.Varied, "varied", true, "draw the leases, TLS and the other options of clients and transactions; false leaves the defaults")
 	f.BoolVar(&cfg.Retry, "run", false, runUsage)
-	f.IntVar(&cfg.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
+	f.IntVar(&cfg.Budget, "budget", keyspace.LeastBudget, "the cluster's budget")
 	cmd.AddCommand(recordCommand(), clockCommand(), faultCommand(), auditCommand(), floodCommand(), failoverCommand(), rollingCommand(), zoneCommand(), stopwatchCommand())
 	root.AddCommand(cmd)
 }
@@ -132,7 +132,7 @@ func recordCommand() *cobra.Command {
 	f.IntVar(&t.Parts, "parts", 1, "how many clients there are")
 	f.Float64Var(&t.Rate, "rate", 4000, "short transactions a second, of all clients together")
 	f.DurationVar(&t.Duration, "duration", time.Minute, "how long to begin transactions")
-	f.IntVar(&t.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
+	f.IntVar(&t.Budget, "budget", keyspace.LeastBudget, "the cluster's budget")
 	f.IntVar(&t.Tables, "tables", 8, "tables of the short transactions")
 	f.IntVar(&t.Shards, "shards", 0, "the cluster's shards, to add traffic on sharded tables; give it to every client or none")
 	f.BoolVar(&t.NoTraps, "no-traps", false, "leave out the workloads that crowd a few keys; give it to all but about eight clients")

@@ -68,7 +68,7 @@ func peakRunCommand() *cobra.Command {
 	f.Int64Var(&g.Rows, "rows", 3_000_000, "of each")
 	f.Float64Var(&g.Fees, "fees", 1000, "payments a second that also lock the hot account; the report says how many it carried")
 	f.Float64Var(&g.Rings, "rings", 20, "planted deadlocks a second")
-	f.IntVar(&g.Budget, "budget", keyspace.DefaultBudget, "the cluster's budget")
+	f.IntVar(&g.Budget, "budget", keyspace.LeastBudget, "the cluster's budget")
 	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("addr"), cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("start-at")))
 	return cmd
 }

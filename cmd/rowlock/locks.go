@@ -33,6 +33,11 @@ func printLocks(w io.Writer, l api.Locks) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", h.Txn.ID, label(h.Txn.Label), elapsed(h.Txn.AgeMs), elapsed(h.Txn.IdleMs), h.Node, h.Table, holds(h))
 	}
 	fmt.Fprintf(w, "%d of %d holdings\n", len(l.Held), l.TotalHeld)
+	for _, h := range l.Held {
+		if c := h.Coarsening; c != nil {
+			fmt.Fprintf(w, "%s was coarsened in table %s %s ago, because %s; calls that wait for it: %d\n", h.Txn.ID, h.Table, elapsed(c.AgoMs), c.Because, c.Waiting)
+		}
+	}
 	if len(l.Waiting) == 0 {
 		return
 	}

@@ -87,7 +87,7 @@ SIGTERM or SIGINT makes it hand its shards over, locks and all, before it ends. 
 	f.TextVar(&level, "log-level", slog.LevelInfo, "the `level` to log from: debug, info, warn or error")
 
 	networkFlags(cmd, &cfg)
-	clusterFlags(cmd, &cfg.Shards, &cfg.Defaults.Budget, &cfg.Defaults.ExactLimit)
+	clusterFlags(cmd, &cfg.Shards, &cfg.Defaults.Budget, &cfg.Defaults.ExactLimit, &cfg.Defaults.Adaptive)
 	configurable(cmd)
 	cmd.MarkFlagRequired("dir")
 	root.AddCommand(cmd)

@@ -32,8 +32,8 @@ func init() {
 }
 
 func printStatus(out io.Writer, s api.Status) error {
-	fmt.Fprintf(out, "cluster %s, as %s sees it: %s\n%d of %d shards serve; budget %d, exact limit %d\n",
-		cmp.Or(s.Cluster, "(none)"), s.From, health(s), s.Serving, s.Shards, s.Defaults.Budget, s.Defaults.ExactLimit)
+	fmt.Fprintf(out, "cluster %s, as %s sees it: %s\n%d of %d shards serve; budget %s, exact limit %d\n",
+		cmp.Or(s.Cluster, "(none)"), s.From, health(s), s.Serving, s.Shards, budgetOf(s.Defaults), s.Defaults.ExactLimit)
 	if len(s.Coordinators.Nodes) > 0 {
 		printCoordinators(out, s)
 		fmt.Fprintln(out, "keepers:", names(s.Keepers.All()))

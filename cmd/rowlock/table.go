@@ -28,7 +28,9 @@ A value of 0 or "" goes back to the default. Lowering a limit takes no lock away
 	}
 	f := cmd.Flags()
 	name := f.String("name", "", "a name for people")
-	budget := f.Int("budget", 0, "the keys that a transaction keeps exact")
+	budget := f.Int("budget", 0, "a fixed budget: the keys that a transaction keeps exact")
+	adaptive := f.Bool("adaptive", false, "have an adaptive budget, which keeps scattered keys exact while there is memory")
+	cmd.MarkFlagsMutuallyExclusive("budget", "adaptive")
 	limit := f.Int("exact-limit", 0, "the cap on keys that cannot be coarsened; never below the budget")
 	// keep-gaps is off by default: record.KeepGaps says what it gains and costs, and when to use it (journal/keeping-gaps.md).
 	policy := f.String("policy", "", "how to coarsen: "+record.SingleRange+" or "+record.KeepGaps)
@@ -38,6 +40,9 @@ A value of 0 or "" goes back to the default. Lowering a limit takes no lock away
 	adminCommand(cmd, 10*time.Second, func(ctx context.Context, t target, args []string) error {
 		change := api.TableChange{Name: given(cmd, "name", name), Budget: given(cmd, "budget", budget),
 			ExactLimit: given(cmd, "exact-limit", limit), Policy: given(cmd, "policy", policy), MaxQueue: given(cmd, "max-queue", maxQueue)}
+		if change.Adaptive = given(cmd, "adaptive", adaptive); *adaptive {
+			change.Budget = new(0)
+		}
 		if cmd.Flags().Changed("idle-limit") {
 			// It is rounded away from 0, which would clear the limit.
 			change.IdleLimitMs = new(cmp.Or(idleLimit.Milliseconds(), int64(cmp.Compare(*idleLimit, 0))))
@@ -52,10 +57,17 @@ A value of 0 or "" goes back to the default. Lowering a limit takes no lock away
 		fmt.Fprintln(w, "TABLE\tNAME\tBUDGET\tEXACT LIMIT\tPOLICY\tMAX QUEUE\tIDLE LIMIT")
 		for _, table := range slices.SortedFunc(maps.Keys(tables), record.CompareNames) {
 			s := tables[table]
-			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\t%s\t%s\n", table, label(s.Name), s.Budget, s.ExactLimit, s.Policy, limitOrNone(s.MaxQueue), limitOrNone(s.IdleLimit()))
+			fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", table, label(s.Name), budgetOf(s), s.ExactLimit, s.Policy, limitOrNone(s.MaxQueue), limitOrNone(s.IdleLimit()))
 		}
 		return w.Flush()
 	})
+}
+
+func budgetOf(s record.Settings) string {
+	if s.Adaptive {
+		return "adaptive"
+	}
+	return fmt.Sprint(s.Budget)
 }
 
 func limitOrNone[T int | time.Duration](n T) string {

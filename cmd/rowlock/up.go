@@ -64,7 +64,7 @@ Prepared transactions come back with it. If their folders have lost some, it wai
 	// --tls is a node's --certs, whose comment has the figures. It is off so that a first program needs no certificate. Turn it on to
 	// try roles, or a client as it will run in production (journal/trust-model.md).
 	f.BoolVar(&cfg.TLS, "tls", false, "use mutual TLS, with a CA and certificates that it makes in DIR/certs")
-	clusterFlags(cmd, &cfg.Shards, &cfg.Budget, &cfg.ExactLimit)
+	clusterFlags(cmd, &cfg.Shards, &cfg.Budget, &cfg.ExactLimit, &cfg.Adaptive)
 	cmd.MarkFlagRequired("dir")
 	root.AddCommand(cmd)
 }

@@ -366,7 +366,7 @@ func TestANodeThatTurnsUpLateOverwritesNoSettingThatWasMadeMeanwhile(t *testing.
 
 	c.start(1)
 	c.awaitBudget("9", 12345)
-	for table, budget := range []int{70, keyspace.DefaultBudget, 80, keyspace.DefaultBudget, 10} {
+	for table, budget := range []int{70, keyspace.LeastBudget, 80, keyspace.LeastBudget, 10} {
 		c.wantBudget(0, itoa(1+table), budget)
 	}
 }

@@ -99,6 +99,16 @@ func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 	}
 }
 
+// logGapWaits surveys the node only while calls begin to wait for coarsened ranges, or still do.
+func logGapWaits(ctx context.Context, srv *server.Server) {
+	var begun uint64
+	for waiting := false; clock.Sleep(ctx, server.LogGapsEvery) == nil; {
+		stats := srv.Stats()
+		waiting = stats.Waiters > 0 && (waiting || stats.GapWaits > begun) && srv.LogGapWaits(ctx)
+		begun = stats.GapWaits
+	}
+}
+
 // ready says why this node should not be counted on just now.
 func (n *node) ready() error {
 	a := n.agent.Load()

@@ -82,7 +82,7 @@ func TestWorkloadsOnACluster(t *testing.T) {
 }
 
 func TestScatteredNightBlocksOnlyItsOwnRows(t *testing.T) {
-	cluster := localtest.Start(t, local.Config{Nodes: 2, Budget: 100_000})
+	cluster := localtest.Start(t, local.Config{Nodes: 2, Adaptive: true})
 	for _, c := range []struct {
 		args string
 		rows bench.Number

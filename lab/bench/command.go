@@ -110,7 +110,7 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 	f.IntVar(&c.Nodes, "nodes", c.Nodes, "nodes to start")
 	f.IntVar(&c.Zones, "zones", 0, "zones to deal them out to; an owner's --fault then hits its whole zone")
 	f.IntVar(&c.Shards, "shards", c.Shards, "shards of the cluster that it starts")
-	f.IntVar(&c.Budget, "budget", c.Budget, "budget of the cluster that it starts")
+	f.IntVar(&c.Budget, "budget", c.Budget, "fixed budget of the cluster that it starts, or 0 for an adaptive one")
 	f.Var((*flagvalue.Size)(&c.LockMemory), "lock-memory", "lock memory of each node that it starts")
 	// --tls and --public-api gain nothing: they measure what those paths cost. They are off because the published figures are of plain
 	// links. Turn them on to size a cluster that uses them (journal/earlier-runs-on-one-machine.md has the figures of TLS).

@@ -121,7 +121,7 @@ var presets = append([]preset{
 		"bystander_p99_us", day, func(c *Config) { c.Rows = []int64{8_000_000, 3_000_000} }},
 	{"scattered", "A night whose settlements keep their rows exact, and take them in random order among those of the short transactions",
 		"bystander_p99_us", day, func(c *Config) {
-			c.Rows, c.Scatter, c.Budget = []int64{8_000_000, 3_000_000}, string(workload.TenthInts), 16_000_000
+			c.Rows, c.Scatter, c.Budget = []int64{8_000_000, 3_000_000}, string(workload.TenthInts), 0
 		}},
 	ledgerPreset,
 	{"day", "Short transactions alone", "bystander_p99_us", day, func(*Config) {}},
@@ -188,7 +188,7 @@ func presetNamed(name string) preset {
 // Defaults returns the configuration of a named workload.
 func Defaults(name string) Config {
 	p := presetNamed(name)
-	c := Config{Workload: name, Nodes: 4, Shards: 64, Budget: keyspace.DefaultBudget, LockMemory: 2 << 30,
+	c := Config{Workload: name, Nodes: 4, Shards: 64, Budget: keyspace.LeastBudget, LockMemory: 2 << 30,
 		Duration: 30 * time.Second, Warmup: 2 * time.Second, Clients: 4, Processes: 1, Of: 1,
 		Rate: p.short.Rate, Callers: p.short.Callers, Tables: p.short.Tables, TableSkew: p.short.TableSkew, KeySkew: p.short.KeySkew, Hold: p.short.Hold,
 		LockTimeout: p.short.LockTimeout, HotTables: p.short.HotTables, ByBegin: beginAll, StallFor: 3 * time.Second,

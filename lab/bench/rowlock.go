@@ -22,7 +22,7 @@ func Rowlock(binary string) Starter {
 		defer cancel()
 		sys, seeds := &System{Name: "rowlock", Stop: func() {}, Cluster: &Cluster{}}, c.Addr
 		if len(seeds) == 0 {
-			cluster, stop, err := startCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Zones: c.Zones, Shards: c.Shards, Budget: c.Budget,
+			cluster, stop, err := startCluster(ctx, local.Config{Binary: binary, Nodes: c.Nodes, Zones: c.Zones, Shards: c.Shards, Budget: c.Budget, Adaptive: c.Budget == 0,
 				LockMemory: c.LockMemory, TLS: c.TLS, Env: c.nodeEnv()})
 			if err != nil {
 				return nil, err
@@ -118,9 +118,6 @@ func Dial(seeds []string, opts ...rowlock.Option) func(context.Context) (Conn, e
 	}
 }
 
-// indexBudget is what docs/engines.md advises for an index.
-const indexBudget = 16_000_000
-
 // survey sets the settlements' tables up, and learns the nodes and the bound. Only the first generator does:
 // hundreds of them would each have every node asked.
 func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
@@ -147,7 +144,7 @@ func survey(ctx context.Context, c Config, seeds []string, sys *System) error {
 			change.Policy = &c.Policy
 		}
 		if s.Scatter != "" { // its range would take in the whole table
-			change.Budget = new(max(int(s.Rows), indexBudget))
+			change.Budget, change.Adaptive = new(0), new(true)
 		}
 		if change.Policy != nil || change.Budget != nil {
 			if _, err := admin.SetTable(ctx, seeds[0], change); err != nil {

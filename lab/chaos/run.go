@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/node/api"
 	"rowlock/lab/history"
 	"rowlock/lab/local"
@@ -162,8 +164,8 @@ func (r *run) conduct(setup local.Config, settings history.Settings, live bool, 
 func (r *run) startCluster(setup local.Config, settings history.Settings) (err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, recovery)
 	defer cancel()
-	setup.Binary, setup.Dir, setup.Env, setup.Nodes, setup.Shards, setup.Budget = r.Binary, r.Dir, r.Env, r.Nodes, r.Shards, r.Budget
-	setup.Zones = r.Zones
+	setup.Binary, setup.Dir, setup.Env, setup.Nodes, setup.Shards = r.Binary, r.Dir, r.Env, r.Nodes, r.Shards
+	setup.Zones, setup.Budget = r.Zones, cmp.Or(r.Budget, keyspace.LeastBudget)
 	setup.Started = func(n local.Node) { r.notePID(n.Name, n.PID) }
 	if r.cluster, err = local.Start(ctx, setup); err != nil {
 		return err

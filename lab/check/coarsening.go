@@ -180,7 +180,11 @@ func (c *Checker) checkBound(k *call) {
 	if picked, most := len(k.answer.More().Picked), k.ask.More().Limit; picked > most || slices.Contains(k.answer.More().Picked, -1) {
 		c.violate(Bound, "LockAvailable took more than it was asked to", k.ask, k.answer)
 	}
-	if k.undone || h.count <= h.table.Budget || len(h.ranges) >= reportedRanges {
+	budget := h.table.Budget
+	if h.table.Adaptive {
+		budget = limit
+	}
+	if k.undone || h.count <= budget || len(h.ranges) >= reportedRanges {
 		return
 	}
 	all, written := map[keyspace.Key]bool{}, map[keyspace.Key]bool{}
@@ -194,7 +198,7 @@ func (c *Checker) checkBound(k *call) {
 			}
 		}
 	}
-	if len(all) > limit+2 || len(written) > h.table.Budget+2 {
-		c.violate(Bound, fmt.Sprintf("%d granted keys lie outside its ranges under a budget of %d", len(all), h.table.Budget), k.ask, k.answer)
+	if len(all) > limit+2 || len(written) > budget+2 {
+		c.violate(Bound, fmt.Sprintf("%d granted keys lie outside its ranges under a budget of %d", len(all), budget), k.ask, k.answer)
 	}
 }

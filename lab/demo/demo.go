@@ -101,7 +101,7 @@ func (d Demo) record(ctx context.Context, out io.Writer, dir, path string) (miss
 	fmt.Fprintf(out, "Starting %d nodes.\n", nodes)
 	startCtx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	cluster, err := local.Start(startCtx, local.Config{Binary: d.Binary, Dir: dir, Nodes: nodes, Restart: true})
+	cluster, err := local.Start(startCtx, local.Config{Binary: d.Binary, Dir: dir, Nodes: nodes, Budget: keyspace.LeastBudget, Restart: true})
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +139,7 @@ func (d Demo) run(ctx context.Context, n *night) error {
 	fmt.Fprintf(n.out, "The console is at http://%s/\n\n", n.cluster.Nodes()[(n.doomed+1)%nodes].HTTP)
 	fmt.Fprintf(n.out, "For %v, %s short transactions a second run beside settlements of %s and %s rows.\n",
 		d.Duration, humanize.Commaf(d.Rate), humanize.Comma(big), humanize.Comma(small))
-	fmt.Fprintf(n.out, "A transaction may retain %s entries in a table, plus two.\n\n", humanize.Comma(keyspace.DefaultBudget))
+	fmt.Fprintf(n.out, "The budget is fixed, so a transaction may retain %s entries in a table, plus two.\n\n", humanize.Comma(keyspace.LeastBudget))
 
 	ctx, cancel := context.WithTimeout(ctx, d.Duration+grace)
 	defer cancel()

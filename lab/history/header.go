@@ -23,15 +23,19 @@ type Settings struct {
 	Strict bool `json:",omitempty"`
 }
 
-// Limits are one table's. Zero means the contract's default.
+// Limits are one table's. Zero means the cluster's, or else a fixed budget of 10,000.
 type Limits struct {
 	Budget, ExactLimit int
 	KeepsGaps          bool `json:",omitempty"` // its policy is keep-gaps
+	Adaptive           bool `json:",omitempty"` // its budget is. Of then gives the least, above which it may be coarsened, and the most as ExactLimit
 }
 
 // Of returns a table's limits, with the defaults filled in.
 func (s Settings) Of(table keyspace.Table) Limits {
 	own := s.Tables[table]
+	if own.Adaptive {
+		return Limits{10_000, 16_000_000, own.KeepsGaps, true}
+	}
 	budget := cmp.Or(own.Budget, s.Default.Budget, 10_000)
-	return Limits{budget, max(budget, cmp.Or(own.ExactLimit, s.Default.ExactLimit)), own.KeepsGaps}
+	return Limits{budget, max(budget, cmp.Or(own.ExactLimit, s.Default.ExactLimit)), own.KeepsGaps, false}
 }

@@ -42,6 +42,7 @@ type Config struct {
 	Shards     int
 	Budget     int
 	ExactLimit int
+	Adaptive   bool
 	LockMemory int64
 	// Coordinators is how many of the first nodes a new cluster has as such. It keeps them, unless Heal is set.
 	// By default it has the most of 1, 3 and 5 that there are, and changes them by itself.
@@ -234,7 +235,7 @@ func (c *Cluster) found(ctx context.Context, closed bool) error {
 	// A node that has a backup is the one to ask, since it may be the last to start.
 	via := c.firstWith("restore.json")
 	if via < 0 {
-		via, init.Shards, init.Defaults = 0, c.cfg.Shards, record.Settings{Budget: c.cfg.Budget, ExactLimit: c.cfg.ExactLimit}
+		via, init.Shards, init.Defaults = 0, c.cfg.Shards, record.Settings{Budget: c.cfg.Budget, ExactLimit: c.cfg.ExactLimit, Adaptive: c.cfg.Adaptive}
 	}
 	return c.until(ctx, foundOnce(func(ctx context.Context) error {
 		_, err := c.cfg.API.Init(ctx, c.nodes[via].Addr, init)
@@ -299,6 +300,8 @@ func (c *Cluster) setDefaults(ctx context.Context) error {
 	change := api.TableChange{Table: record.Default}
 	if c.cfg.Budget != 0 {
 		change.Budget = &c.cfg.Budget
+	} else if c.cfg.Adaptive {
+		change.Budget, change.Adaptive = new(0), new(true)
 	}
 	// A limit that was set stays, unless the new budget is above it.
 	if c.cfg.ExactLimit != 0 || b.Tables[record.Default].ExactLimit < c.cfg.Budget {

@@ -89,6 +89,7 @@ func newProfile(seed uint64, random *rand.Rand) profile {
 	if p.cluster.Bounds.Lead = oneOf[uint8](phases, 0, 1, 2, 3); phases.IntN(25) == 0 {
 		p.addAccount(phases)
 	}
+	p.adapt(rand.New(rand.NewPCG(seed, 0xada)))
 	for i := range p.tables {
 		p.tables[i].divide(p.cluster.Shards)
 	}

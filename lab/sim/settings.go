@@ -49,7 +49,7 @@ func (t *table) raisesFrom(changes int) []int { return append([]int{0}, t.raises
 
 // mayPassBudget reports whether t has asked for more than some budget that a table has had in its life (rule 7.1).
 func (r *run) mayPassBudget(t *txn, table int) bool {
-	return t.entries[table] > r.tables[table].lowestFrom(t.settings).Budget
+	return t.entries[table] > leastBudget(r.tables[table].lowestFrom(t.settings))
 }
 
 // checkGrowth follows a step of an owner. A lower limit takes no lock away, but holds once a transaction next grows (rules 7.1 and 9.2).

@@ -291,6 +291,9 @@ func (r *run) leftOver() (_ Promise, what string) {
 		if s.Txns > 0 || s.Waiters > 0 || s.Memory != 0 {
 			return Clean, fmt.Sprintf("%s has %d branches, %d waiters and %d bytes", n.Name, s.Txns, s.Waiters, s.Memory)
 		}
+		if load := n.Load(); load.Lasting != 0 || load.Uncoarsenable != 0 {
+			return Clean, fmt.Sprintf("%s has no locks, but a load of %+v", n.Name, load)
+		}
 	}
 	if served != r.Shards {
 		return Live, fmt.Sprintf("%d of %d shards are served", served, r.Shards)

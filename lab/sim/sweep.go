@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rowlock/internal/core/held"
 	"rowlock/lab/sim/world"
 )
 
@@ -25,6 +26,7 @@ type Counts struct {
 	QueueYields                          int // of those below, the yields to a long queue
 	Yields, Returned, Idlers             int // calls that yielded, retries that came back, and those whom the idle limit ended
 	Packed                               int // times that a holding was seen with packed keys
+	Unbroken, Pressed                    int // holdings that an adaptive budget has coarsened as runs of integers, and for want of memory
 	KeptOut                              int // times that an audit has found a call outside a gate
 	Passed                               int // times that the oldest call at a key was
 	Phased                               int // calls that had a phase to join
@@ -44,7 +46,7 @@ func (c *Counts) all() []*int {
 	return []*int{
 		&c.Seeds, &c.Steps, &c.Faults, &c.Moves, &c.Txns, &c.Grants, &c.Coarsened, &c.Victims, &c.Passes, &c.Aborts, &c.Unavailable,
 		&c.Unlocks, &c.Surveyed, &c.Scans, &c.Spanned, &c.Framed, &c.Recalls, &c.Shadows, &c.Doubted, &c.Yields, &c.QueueYields, &c.Returned, &c.Idlers,
-		&c.Packed, &c.KeptOut, &c.Passed, &c.Phased, &c.Compared, &c.Survived, &c.Attached, &c.Claims, &c.Restored, &c.GivenUp, &c.Closures, &c.Unsent,
+		&c.Packed, &c.Unbroken, &c.Pressed, &c.KeptOut, &c.Passed, &c.Phased, &c.Compared, &c.Survived, &c.Attached, &c.Claims, &c.Restored, &c.GivenUp, &c.Closures, &c.Unsent,
 	}
 }
 
@@ -58,10 +60,10 @@ func (c *Counts) add(o Counts) {
 
 func (c Counts) String() string {
 	return fmt.Sprintf("%d seeds, %d steps, %v of simulated time; %d faults, %d planned moves, %d comparisons of a copy, %d branches kept in failovers, %d attached, %d claims, %d logs restored, %d shards given up, %d closures\n"+
-		"%d transactions, %d grants (%d of several parts), %d requests of several frames, %d shadows, %d coarsenings, %d yields (%d to a queue), %d returns\n"+
+		"%d transactions, %d grants (%d of several parts), %d requests of several frames, %d shadows, %d coarsenings (%d of runs, %d for memory), %d yields (%d to a queue), %d returns\n"+
 		"%d victims, %d recalls, %d queues reordered, %d calls beside a phase, %d idlers, %d other aborts, %d calls unavailable, %d releases in doubt; longest cycle %v",
 		c.Seeds, c.Steps, c.Simulated.Round(time.Second), c.Faults, c.Moves, c.Compared, c.Survived, c.Attached, c.Claims, c.Restored, c.GivenUp, c.Closures,
-		c.Txns, c.Grants, c.Spanned, c.Framed, c.Shadows, c.Coarsened, c.Yields, c.QueueYields, c.Returned,
+		c.Txns, c.Grants, c.Spanned, c.Framed, c.Shadows, c.Coarsened, c.Unbroken, c.Pressed, c.Yields, c.QueueYields, c.Returned,
 		c.Victims, c.Recalls, c.Passes, c.Phased, c.Idlers, c.Aborts, c.Unavailable, c.Doubted, c.LongestCycle.Round(ms))
 }
 
@@ -82,6 +84,7 @@ func (r *run) addOwnersCounts(c *Counts) {
 	for _, n := range r.Nodes {
 		stats := n.Owner.Stats(n.Clock())
 		c.Coarsened, c.Passes = c.Coarsened+int(stats.Coarsenings), c.Passes+int(stats.Passes)
+		c.Unbroken, c.Pressed = c.Unbroken+int(stats.Coarsened[held.UnbrokenRun]), c.Pressed+int(stats.Coarsened[held.ShortOfMemory])
 	}
 }
 

@@ -316,7 +316,7 @@ func (r *run) checkRights(v *view) {
 		t, tb, allowed := l.txn, &r.tables[l.table], claim{}
 		switch c := t.callOf(l.number); {
 		case l.form == held.Coarsened && !tb.id.IsSharded() && r.mayPassBudget(t, l.table):
-			allowed = t.mayCover(l.table)
+			allowed = r.mayCover(t, l.table)
 		case c == nil:
 		case c.void != "":
 			r.fail(c.void, "%s has left %v", c, l.claim)
@@ -328,7 +328,7 @@ func (r *run) checkRights(v *view) {
 		}
 	}
 	for _, w := range v.waits {
-		allowed := w.txn.mayCover(w.table)
+		allowed := r.mayCover(w.txn, w.table)
 		if allowed.add(w.claimIn(w.table)); w.need.beyond(allowed) != 0 {
 			r.fail(OnlyAsked, "%s awaits %v", w.call, w.need)
 		}

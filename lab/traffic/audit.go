@@ -55,6 +55,7 @@ func auditSettings() history.Settings {
 		s.Tables[table] = history.Limits{KeepsGaps: true}
 	}
 	s.Tables[HogsTable] = history.Limits{ExactLimit: hogsLimit}
+	adaptSprawled(s)
 	return s
 }
 
@@ -102,7 +103,7 @@ func (t Client) audit(ctx context.Context, out *history.Writer, tally *tally) (e
 		})
 	}
 	lanes := []func(context.Context, *history.Recorder, *rand.Rand){new(durableLane).play, new(durableLane).play,
-		preparer{t.Seeds, append(t.Options.list(), options...), a.network, out, t.log(), tally}.play}
+		preparer{t.Seeds, append(t.Options.list(), options...), a.network, out, t.log(), tally}.play, sprawl{}.play}
 	for i, play := range lanes {
 		loop(96+i, func(dice *rand.Rand) {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), Patience)

@@ -78,7 +78,7 @@ func Prepare(ctx context.Context, certs, addr string, settings history.Settings)
 	}
 	defer client.Close()
 	for table, limits := range settings.Tables {
-		wanted := rowlock.TableSettings{Budget: limits.Budget, ExactLimit: limits.ExactLimit}
+		wanted := rowlock.TableSettings{Budget: limits.Budget, Adaptive: limits.Adaptive, ExactLimit: limits.ExactLimit}
 		if limits.KeepsGaps {
 			wanted.Policy = "keep-gaps"
 		}
@@ -86,7 +86,8 @@ func Prepare(ctx context.Context, certs, addr string, settings history.Settings)
 			if rand.IntN(2) == 0 {
 				err = client.SetTable(ctx, table, wanted)
 			} else {
-				_, err = admin.SetTable(ctx, addr, api.TableChange{Table: table.String(), Budget: &wanted.Budget, ExactLimit: &wanted.ExactLimit, Policy: &wanted.Policy})
+				_, err = admin.SetTable(ctx, addr, api.TableChange{Table: table.String(), Budget: &wanted.Budget, Adaptive: &wanted.Adaptive,
+					ExactLimit: &wanted.ExactLimit, Policy: &wanted.Policy})
 			}
 			if err == nil {
 				break
@@ -109,6 +110,10 @@ func (t Client) Settings() history.Settings {
 	for i := range keyspace.Table(tangledTables + mixedTables) {
 		s.Tables[firstTangled+i] = history.Limits{Budget: tangledBudget, ExactLimit: tangledBudget}
 	}
+	for _, settlement := range workload.Settlements(1, 1) { // the cluster's own may be adaptive
+		s.Tables[settlement.Table] = history.Limits{Budget: s.Of(settlement.Table).Budget}
+	}
+	adaptSprawled(s)
 	return s
 }
 
@@ -227,7 +232,7 @@ func (t Client) load(length time.Duration, shards int, out *history.Writer, tall
 	callers := 4 + int(t.Rate/1000)/max(t.Parts, 1)
 	if !t.NoTraps {
 		load = append(load, relay{shards, t.Varied}, handover{lanes: 2}, tangle{callers}, mixedTangle{callers, t.Shards != 0}, tableLocks{t.Shards != 0}, queues{},
-			durables{lanes: 2}, preparer{t.Seeds, t.Options.list(), new(network), out, t.log(), tally})
+			sprawl{}, durables{lanes: 2}, preparer{t.Seeds, t.Options.list(), new(network), out, t.log(), tally})
 	}
 	if !t.NoTraps && t.Varied {
 		load = append(load, sharer{t.Seeds, t.Options.list(), new(network)})

@@ -28,10 +28,6 @@ func split(key string) (rowlock.Table, rowlock.Key) {
 	return rowlock.Table(binary.BigEndian.Uint32([]byte(key[:PrefixLen]))), rowlock.Bytes([]byte(key[PrefixLen:]))
 }
 
-// budget is how many keys a transaction keeps exact in one index. The keys of a statement are scattered in all indexes but one,
-// so a range that covered them would lock nearly the whole index.
-const budget = 16_000_000
-
 // A Session runs the transactions of one SQL connection, one after another.
 type Session struct {
 	Client  *rowlock.Client
@@ -44,9 +40,10 @@ type Session struct {
 	failed *rowlock.Txn // its latest attempt, if the client was told to repeat that
 }
 
-// Declare tells rowlock of a new index whose keys will be locked.
+// Declare tells rowlock of a new index whose keys will be locked. The keys of a statement are scattered in all indexes but one,
+// so they must stay exact: a range that covered them would lock nearly the whole index.
 func (s *Session) Declare(ctx context.Context, index uint32, name string) error {
-	return s.Client.SetTable(ctx, rowlock.Table(index), rowlock.TableSettings{Name: name, Budget: budget})
+	return s.Client.SetTable(ctx, rowlock.Table(index), rowlock.TableSettings{Name: name, Adaptive: true})
 }
 
 // Forget undoes Declare, since only so many tables can have settings.

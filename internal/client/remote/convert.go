@@ -86,7 +86,7 @@ func rangeOf(r *pb.Range) keyspace.Range {
 }
 
 func grantOf(g *pb.Grant, granted holder.Request, shards int) holder.Grant {
-	grant := holder.Grant{Cluster: g.Cluster, Fence: g.Fence, Entries: int(g.Entries), Waited: duration(g.WaitedMs), Truncated: g.Truncated}
+	grant := holder.Grant{Cluster: g.Cluster, Fence: g.Fence, Entries: int(g.Entries), Budget: int(g.Budget), Waited: duration(g.WaitedMs), Truncated: g.Truncated}
 	for i, r := range g.Ranges[:min(len(g.Ranges), len(g.RangeModes))] {
 		grant.Ranges, grant.RangeModes = append(grant.Ranges, rangeOf(r)), append(grant.RangeModes, modeOf(g.RangeModes[i]))
 	}

@@ -43,6 +43,9 @@ func Found(name string, coordinators []Node, shards int, defaults Settings, from
 			return Checkpoint{}, fmt.Errorf("--%s is %d, but the backup that was restored has %d: leave that flag out", flag.name, flag.given, flag.saved)
 		}
 	}
+	if defaults.Adaptive && !saved.Adaptive {
+		return Checkpoint{}, fmt.Errorf("--adaptive is given, but the backup that was restored has a budget of %d: leave that flag out", saved.Budget)
+	}
 	first := from.First(name, coordinators)
 	first.Cluster.Origin = from.Origin()
 	return first, nil

@@ -20,6 +20,9 @@ const (
 	KeepGaps = "keep-gaps"
 )
 
+// adaptiveByDefault says whether a new cluster stores Adaptive unasked. Clusters that exist keep what they have either way.
+const adaptiveByDefault = false
+
 // Default stands in for a table, and names the settings of the whole cluster.
 const Default = "default"
 
@@ -29,6 +32,10 @@ type Settings struct {
 	Budget     int    `json:"budget,omitempty"`
 	ExactLimit int    `json:"exact_limit,omitempty"`
 	Policy     string `json:"policy,omitempty"`
+	// Adaptive asks for an adaptive budget, unless Budget is set too. Bystanders of a scattered settlement then have a p99 of 4 to 6 ms, where
+	// they would wait for its end. It is off by default because that is about three times their calm p99, and some steps take over 5 ms.
+	// Turn it on for a table whose large transactions lie among other rows, as in a secondary index (journal/adaptive-budget.md).
+	Adaptive bool `json:"adaptive,omitempty"`
 	// MaxQueue fails a call at once if so many wait for its key already. That bounds a hot key's latency and its waiters' memory.
 	// It is off by default because the calls that it fails might have been served. Turn it on for a table whose callers would rather
 	// fail than wait, or may not yield (journal/long-queues.md).
@@ -98,8 +105,14 @@ func (ts Tables) Of(table string) Settings { return ts[table].Over(ts[Default]) 
 
 // Over returns s with every gap filled, from the cluster's settings d if they have it.
 func (s Settings) Over(d Settings) Settings {
-	s.Budget = cmp.Or(max(s.Budget, 0), max(d.Budget, 0), keyspace.DefaultBudget)
-	s.ExactLimit = max(cmp.Or(s.ExactLimit, d.ExactLimit), s.Budget)
+	s.Adaptive = s.Budget <= 0 && (s.Adaptive || d.Budget <= 0 && d.Adaptive)
+	if limit := cmp.Or(s.ExactLimit, d.ExactLimit); s.Adaptive { // a limit that was set bounds the budget, and not the reverse
+		s.ExactLimit = max(cmp.Or(limit, keyspace.MostBudget), keyspace.LeastBudget)
+		s.Budget = min(keyspace.MostBudget, s.ExactLimit)
+	} else {
+		s.Budget = cmp.Or(max(s.Budget, 0), max(d.Budget, 0), keyspace.LeastBudget)
+		s.ExactLimit = max(limit, s.Budget)
+	}
 	s.MaxQueue = cmp.Or(max(s.MaxQueue, 0), max(d.MaxQueue, 0))
 	s.IdleLimitMs = cmp.Or(max(s.IdleLimitMs, 0), max(d.IdleLimitMs, 0))
 	s.Policy = cmp.Or(s.Policy, d.Policy, SingleRange)

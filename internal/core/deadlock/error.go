@@ -25,7 +25,7 @@ type Wait struct {
 }
 
 // GapAdvice ends the text of an error that has a wait in a gap.
-const GapAdvice = "a coarsened range holds the gaps between its keys too, so raise the table's budget, or split the work by ranges of this table's own keys"
+const GapAdvice = "a coarsened range holds the gaps between its keys too, so raise the table's budget or the lock memory, or split the work by ranges of this table's own keys"
 
 // Where says what w waits for.
 func (w Wait) Where() string {

@@ -110,7 +110,7 @@ func (r *rig) newShard() *shard {
 			s.locks.Withdraw(w.Branch, w.Holding, w.Call, w.Call, r.now, nil)
 		},
 	})
-	budget := cmp.Or(r.budget, keyspace.DefaultBudget)
+	budget := cmp.Or(r.budget, keyspace.LeastBudget)
 	s.locks = locktable.NewShard(locktable.Config{
 		Held:     held.Config{Memory: r.memory, Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: budget, ExactLimit: 1 << 20} }},
 		Observer: s.reporter,

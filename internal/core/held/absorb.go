@@ -106,8 +106,8 @@ func (s *Store) redundant(r *record) (l loss, any bool) {
 	s.keys = r.keys.appendTo(s.keys[:0])
 	has := s.blankPossessions(len(s.keys))
 	s.looks += len(s.keys)
-	r.holding.meetKeys(s.keys, allModes, func(o *record, i int) step {
-		if o.call < r.call && o.mode.Covers(r.mode) {
+	r.holding.meetKeys(s.keys, covering[r.mode], func(o *record, i int) step {
+		if o.call < r.call {
 			has[i].hold = firmly
 		}
 		return nextMode

@@ -89,7 +89,7 @@ func BenchmarkShortTransactionBesideSettlement(b *testing.B) {
 }
 
 func BenchmarkEightMillionKeys(b *testing.B) {
-	for name, limits := range map[string]Limits{"one range": usualLimits, "keeping gaps": {Budget: keyspace.DefaultBudget, KeepGaps: true}} {
+	for name, limits := range map[string]Limits{"one range": usualLimits, "keeping gaps": {Budget: keyspace.LeastBudget, KeepGaps: true}} {
 		b.Run(name+"/in calls of 1000", func(b *testing.B) {
 			night := settlement{rig: newRig(plenty, limits), size: 1000}
 			for b.Loop() {

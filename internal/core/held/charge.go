@@ -61,6 +61,26 @@ func (c *Claim) cost() int64 {
 	return recordBytes + nodeBytes + rangeBytes(c.Range)
 }
 
+func costOf(claims []Claim) (bytes int64) {
+	for i := range claims {
+		bytes += claims[i].cost()
+	}
+	return bytes
+}
+
+// size returns what the locks of h are charged.
+func (h *Holding) size() int64 {
+	if h.packing == nil {
+		return h.bytes
+	}
+	return h.bytes + h.packing.bytes
+}
+
+// bytesOf estimates the part of that for so many of its entries.
+func (h *Holding) bytesOf(entries int) int64 {
+	return int64(float64(h.size()) * (float64(entries) / float64(max(h.Entries(), 1))))
+}
+
 // ceiling returns how full memory may be for a transaction to grow to the given number of entries.
 func (s *Store) ceiling(entries int) int64 {
 	if s.unbound {
@@ -76,6 +96,12 @@ func (s *Store) ceiling(entries int) int64 {
 
 func (s *Store) admits(bytes int64, entries int) bool {
 	return s.config.Memory.Used()+bytes <= s.ceiling(entries)
+}
+
+// hasRoom reports whether h may grow by so many bytes and entries.
+func (s *Store) hasRoom(h *Holding, bytes int64, more int) bool {
+	entries := h.Branch.entries + more
+	return s.admits(bytes, entries) && (!h.Branch.Mirrored || s.fitsWithCopy(h, bytes, entries))
 }
 
 // fitsWithCopy reports whether a grant leaves room to queue it for a standby, which would otherwise have to be dropped, and fits there.
@@ -127,15 +153,7 @@ func (s *Store) Size(b *Branch) (bytes int64, entries int) {
 	extra := s.config.Extra
 	bytes = branchBytes + extra.Branch
 	for _, h := range b.holdings {
-		bytes += holdingBytes + extra.Holding + tableBytes + extra.Table
-		if h.packing != nil {
-			bytes += h.packing.bytes
-		}
-		for _, records := range [][]*record{h.records, h.coarse} {
-			for _, r := range records {
-				bytes += r.cost()
-			}
-		}
+		bytes += holdingBytes + extra.Holding + tableBytes + extra.Table + h.size()
 	}
 	return bytes, b.entries
 }
@@ -150,4 +168,9 @@ func (s *Store) Unbound() (done func()) {
 func (s *Store) Bytes() int64 { return s.bytes }
 
 // Close gives all memory back. The store may not be used again.
-func (s *Store) Close() { s.Refund(s.bytes) }
+func (s *Store) Close() {
+	s.Refund(s.bytes)
+	s.config.Memory.freeing.Add(-s.toldFreeing)
+	s.config.Memory.uncoarsenable.Add(-s.uncoarsenable)
+	s.toldFreeing, s.uncoarsenable = 0, 0
+}

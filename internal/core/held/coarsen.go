@@ -41,6 +41,17 @@ func (c cover) ranges(mode keyspace.Mode) iter.Seq[keyspace.Range] {
 	}
 }
 
+// gapsIn returns what lies in span between the ranges that absorb locks in mode, with their ends.
+func (c cover) gapsIn(mode keyspace.Mode, span keyspace.Range) (gaps []keyspace.Range) {
+	for _, taken := range append(joined(slices.Collect(c.ranges(mode))), only(span.Hi)) {
+		if !taken.Lo.Less(span.Lo) {
+			gaps = append(gaps, keyspace.Range{Lo: span.Lo, Hi: taken.Lo})
+		}
+		span.Lo = taken.Hi
+	}
+	return gaps
+}
+
 // modes returns those of the locks that c can absorb.
 func (c cover) modes() (modes modeSet) {
 	for _, r := range c {
@@ -72,7 +83,14 @@ func (l Limits) coverSize(room int) int {
 
 // coarsen changes p so that it replaces all that h and a have in the writing mode with the more entries, and in the other
 // only if that is not enough. A settlement that deletes a few rows must not shut out every foreign-key check between them.
-func (s *Store) coarsen(h *Holding, a *Ask, p *Plan, limits Limits) {
+// It reports false if an adaptive budget forbids the replacement.
+func (s *Store) coarsen(h *Holding, a *Ask, p *Plan, limits Limits) (allowed bool) {
+	take := func(c cover) (straddled keyspace.Mode) {
+		if straddled = h.straddled(c, limits.Least); straddled == 0 {
+			s.planCover(h, a, p, c)
+		}
+		return straddled
+	}
 	asked := slices.Concat(p.adds, p.folded)
 	larger, smaller := keyspace.Exclusive, keyspace.NoKeyUpdate
 	if !mustFold(asked, larger, limits) && (mustFold(asked, smaller, limits) || p.tally.entriesIn(smaller) >= p.tally.entriesIn(larger)) {
@@ -82,10 +100,11 @@ func (s *Store) coarsen(h *Holding, a *Ask, p *Plan, limits Limits) {
 	if slices.ContainsFunc(p.folded, func(c Claim) bool { return !c.Mode.Writes() }) {
 		room = 0 // as it would be if those keys were in the tally
 	}
-	s.planCover(h, a, p, s.cover(h, asked, limits.coverSize(room-kept), larger))
-	if (kept > 0 || mustFold(asked, smaller, limits)) && !p.fits(h.Table.ID, limits) {
-		s.planCover(h, a, p, s.cover(h, asked, limits.coverSize(room/2-1), keyspace.Exclusive, keyspace.NoKeyUpdate))
+	straddled := take(s.cover(h, asked, limits.coverSize(room-kept), larger))
+	if straddled == smaller || straddled == 0 && (kept > 0 || mustFold(asked, smaller, limits)) && !p.fits(h.Table.ID, limits) {
+		straddled = take(s.cover(h, asked, limits.coverSize(room/2-1), writingModes[:]...))
 	}
+	return straddled == 0
 }
 
 // mustFold reports whether the claims in a writing mode alone pass the budget, so that only their cover matters.

@@ -107,7 +107,7 @@ func TestStagedCallReliesOnKeysThatARangeAbsorbsWhileItWaits(t *testing.T) {
 
 func TestKeepingGapsLeavesTheWidestOpenAmongTextKeysOfSeveralPrefixes(t *testing.T) {
 	const far = 900_000_000_000
-	for _, budget := range []int{keyspace.DefaultBudget, 100_000} {
+	for _, budget := range []int{keyspace.LeastBudget, 100_000} {
 		r := newRig(plenty, Limits{Budget: budget, KeepGaps: true})
 		b, keys := r.Begin(), []keyspace.Key{keyspace.Bytes([]byte("fees/1"))}
 		for i := range budget/2 + 1 {

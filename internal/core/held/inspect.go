@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
@@ -16,7 +17,11 @@ type Summary struct {
 	Bounds  keyspace.Range // around all of it
 	Ranges  []HeldRange    // at most wire.ShownRanges, ascending
 	Locked  int64          // its weight
-	Bytes   int64          // an estimate
+	Bytes   int64
+
+	// These are of its latest replacement. CoarsenedAt is 0 if it has none.
+	CoarsenedAt clock.Time
+	Cause       Cause
 }
 
 // A HeldRange is a range that a holding has.
@@ -35,6 +40,9 @@ func (h *Holding) Retained() int { return h.tally.retained(h.Table.ID) }
 
 // Coarsened reports whether h has a coarsened range.
 func (h *Holding) Coarsened() bool { return len(h.coarse) > 0 }
+
+// cause returns that of the latest replacement of h, which must be Coarsened.
+func (h *Holding) cause() Cause { return Cause(h.coarse[len(h.coarse)-1].savepoint) }
 
 // Packed reports whether h has packed keys.
 func (h *Holding) Packed() bool {
@@ -138,13 +146,8 @@ func (h *Holding) Summary() Summary {
 	for i, n := range h.tally.keys {
 		d.Keys[i] = int(n)
 	}
-	if d.Bytes = holdingBytes; h.packing != nil {
-		d.Bytes += h.packing.bytes
-	}
-	for _, list := range [...][]*record{h.coarse, h.records} {
-		for i, n := 0, min(len(list), sampled); i < n; i++ {
-			d.Bytes += int64(list[i*len(list)/n].bytes) * int64(len(list)) / int64(n)
-		}
+	if d.Bytes = holdingBytes + h.size(); h.Coarsened() {
+		d.CoarsenedAt, d.Cause = h.coarse[len(h.coarse)-1].since, h.cause()
 	}
 	return d
 }

@@ -56,6 +56,11 @@ func checkHolding(t failer, h *Holding) {
 		recorded += r.keys.len()
 		return true
 	})
+	var bytes int64
+	for _, r := range slices.Concat(h.records, h.coarse) {
+		bytes += int64(r.bytes)
+	}
+	must(t, bytes == h.bytes, "its records take %d bytes, and %d are counted", bytes, h.bytes)
 	must(t, recorded == sum(&h.tally.recorded), "%d keys are recorded, and %d counted", recorded, h.tally.recorded)
 	checkGains(t, h)
 	n := describe(h)
@@ -85,6 +90,7 @@ func checkGains(t failer, h *Holding) {
 // checkStore checks all that must hold between steps. charged is what its user has been charged for.
 func checkStore(t failer, s *Store, branches []*Branch, charged int64) {
 	bytes, cells := charged+tableBytes*int64(len(s.tables)), 0
+	var uncoarsenable int64
 	note := func(r *record) bool {
 		if bytes += int64(r.bytes); r.place == hashed {
 			cells += r.keys.len()
@@ -98,15 +104,19 @@ func checkStore(t failer, s *Store, branches []*Branch, charged int64) {
 			if h.each(allModes, note); h.packing != nil {
 				bytes += h.packing.bytes
 			}
+			uncoarsenable += h.uncoarsenable
 			entries, weight = entries+h.Entries(), weight+h.tally.weight()
 		}
 		must(t, entries == b.entries && weight == b.Weight() && (weight == 0) == (entries == 0), "a branch has %d entries and weighs %d", entries, weight)
 		bytes += branchBytes + holdingBytes*int64(len(b.Holdings()))
 	}
+	lasting := bytes
 	for _, r := range slices.Concat(s.dead...) {
 		must(t, !r.held(), "a buried record is held")
 		note(r)
 	}
+	load := s.config.Memory.Load()
+	must(t, load.Lasting == lasting && load.Uncoarsenable == uncoarsenable, "the load is %+v, and not %d and %d", load, lasting, uncoarsenable)
 	must(t, bytes == s.Bytes() && bytes == s.config.Memory.Used(), "%d bytes are in use, and %d charged", bytes, s.Bytes())
 	for _, table := range s.tables {
 		for _, root := range slices.Concat(table.trees[ranged][:], table.trees[run][:]) {

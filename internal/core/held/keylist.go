@@ -71,6 +71,16 @@ func (l *keyList) firstIn(r keyspace.Range) (k keyspace.Key, found bool) {
 	return k, false
 }
 
+// each yields the keys of l in r. It reports false if yield did.
+func (l *keyList) each(r keyspace.Range, yield func(keyspace.Key) bool) bool {
+	for i := l.seek(0, r.Lo); i < l.len() && !r.Hi.Less(l.at(i)); i++ {
+		if !yield(l.at(i)) {
+			return false
+		}
+	}
+	return true
+}
+
 // common yields the positions of those of keys that l has too. Each list leaps to the other's next key.
 func (l *keyList) common(keys []keyspace.Key) iter.Seq[int] {
 	return func(yield func(int) bool) {

@@ -36,9 +36,13 @@ func metered(t *testing.T, test func()) {
 	meter.Exempt(test)
 }
 
+func meteredBothWays(t *testing.T, test func(*testing.T, rigMaker)) {
+	withAndWithoutPacking(t, func(t *testing.T, newRig rigMaker) { metered(t, func() { test(t, newRig) }) })
+}
+
 func TestLargeRollbackOfUpgradesLooksAtNoKey(t *testing.T) {
 	const n = 100_000
-	metered(t, func() {
+	meteredBothWays(t, func(t *testing.T, newRig rigMaker) {
 		keys := scatteredAccounts(n)
 		for name, meanwhile := range map[string]func(r *rig, h *Holding, savepoint uint64){
 			"an unlock":     func(r *rig, h *Holding, savepoint uint64) { r.Undo(h, savepoint, r.calls, keys[:1]) },
@@ -62,7 +66,7 @@ func TestLargeRollbackOfUpgradesLooksAtNoKey(t *testing.T) {
 }
 
 func TestLargeReplacementThatKeepsGapsDoesNotGrowWithTheBudget(t *testing.T) {
-	metered(t, func() {
+	meteredBothWays(t, func(t *testing.T, newRig rigMaker) {
 		work := func(budget int) int {
 			r, keys := newRig(plenty, Limits{Budget: budget, KeepGaps: true}), scatteredAccounts(budget)
 			b := r.Begin()
@@ -79,7 +83,7 @@ func TestLargeReplacementThatKeepsGapsDoesNotGrowWithTheBudget(t *testing.T) {
 }
 
 func TestLargeRangesAbsorbInStepsThatDoNotGrowWithTheKeys(t *testing.T) {
-	metered(t, func() {
+	meteredBothWays(t, func(t *testing.T, newRig rigMaker) {
 		longestStep := func(n int) (most int) {
 			r, keys := newRig(plenty, Limits{Budget: mostEntries}), scatteredAccounts(n)
 			b := r.Begin()

@@ -8,6 +8,8 @@ import (
 type Memory struct {
 	limit      int64
 	used, peak atomic.Int64
+
+	freeing, uncoarsenable atomic.Int64 // parts of used: see Load
 }
 
 // NewMemory returns a Memory of limit bytes.
@@ -18,6 +20,11 @@ func (m *Memory) Used() int64 { return m.used.Load() }
 
 // Limit returns the most bytes that can be in use.
 func (m *Memory) Limit() int64 { return m.limit }
+
+// Load describes m now.
+func (m *Memory) Load() Load {
+	return Load{Limit: m.limit, Lasting: m.Used() - m.freeing.Load(), Uncoarsenable: m.uncoarsenable.Load()}
+}
 
 // Peak returns the most bytes that were ever in use.
 func (m *Memory) Peak() int64 { return m.peak.Load() }

@@ -74,10 +74,13 @@ func TestChargesFollowTheHeap(t *testing.T) {
 }
 
 func TestFullMemoryRefusesTheLargestFirst(t *testing.T) {
+	withAndWithoutPacking(t, fullMemoryRefusesTheLargestFirst)
+}
+
+func fullMemoryRefusesTheLargestFirst(t *testing.T, newRig rigMaker) {
 	const limit = 4 << 20
-	r := newRig(limit, Limits{Budget: 1 << 20})
+	r := newRig(limit, Limits{Budget: mostEntries})
 	large, rows := r.Begin(), 0
-	r.sizes.pack = mostEntries
 	for ; r.lock(large, exclusive, keysFrom(rows, 20, 1)...) == Fits; rows += 20 {
 	}
 	must(t, r.plan.Status == OverMemory && r.Bytes() > limit*79/100 && r.Bytes() <= limit*81/100, "the large one stops at %d bytes", r.Bytes())

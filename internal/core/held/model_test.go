@@ -3,6 +3,7 @@ package held
 import (
 	"cmp"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -14,7 +15,7 @@ import (
 
 var modelTables = []keyspace.Table{1, 1, 1, 1, 2, keyspace.Sharded(1)}
 
-// modelKeys has words, and between them shorter and longer keys with the same heads.
+// modelKeys has words, of which the first are consecutive, and between them shorter and longer keys with the same heads.
 var modelKeys = func() (keys []keyspace.Key) {
 	for i := range uint64(24) {
 		word := keyspace.Int(int64(i * i << 8))
@@ -22,6 +23,8 @@ var modelKeys = func() (keys []keyspace.Key) {
 			keys = append(keys, keyspace.Bytes(word.Append(nil)[:7]), keyspace.Bytes(append(word.Append(nil), "tail"...)))
 		}
 	}
+	keys = append(keys, keysFrom(1, 7, 1)...)
+	keys = append(keys, keyspace.Bytes(append(key(6).Append(nil), 0)))
 	keyspace.Sort(keys)
 	return keys
 }()
@@ -93,12 +96,15 @@ func (m *model) newStore() *Store {
 		Memory: NewMemory(1 << 30), Limits: func(keyspace.Table) Limits { return m.limits },
 		Seed: rapid.Uint64().Draw(m.t, "seed"), Slice: pick(m, 1, 20, 0),
 	})
-	s.sizes = sizes{run: pick(m, 1, 3, 64), record: pick(m, 2, 5, maxRecordKeys), staged: pick(m, 2, 100), looks: pick(m, mostLooks, 1, 40, 400), pack: pick(m, 1, 1, 4, 1000, defaultPackAbove)}
+	s.sizes = sizes{run: pick(m, 1, 3, 64), record: pick(m, 2, 5, maxRecordKeys), staged: pick(m, 2, 100), call: pick(m, 100, 4), looks: pick(m, mostLooks, 1, 40, 400), pack: pick(m, 1, 1, 4, 1000, defaultPackAbove)}
 	return s
 }
 
 func (m *model) drawLimits() {
 	m.limits = Limits{Budget: pick(m, 8, 1, 2, 3, 5, 14, 100), ExactLimit: pick(m, 0, 0, 12, 100), KeepGaps: pick(m, false, false, true)}
+	if pick(m, false, false, true) {
+		m.limits.Least, m.limits.Budget = pick(m, 1, 2, 3), 100
+	}
 }
 
 func pick[T any](m *model, of ...T) T { return of[rapid.IntRange(0, len(of)-1).Draw(m.t, "pick")] }
@@ -192,7 +198,7 @@ func (m *model) stage(x *modelTxn, c *modelCall, claims []Claim) bool {
 		for frame := range slices.Chunk(claim.Keys, pick(m, 1, 3, 100)) {
 			if status, _ := m.store.Stage(c.holding, &c.ask, claim.Mode, frame); status != Fits {
 				table := c.holding.Table.ID
-				_, fits, _ := x.naive[table].grant(&c.ask, c.asked, table, m.limits)
+				_, fits, _ := x.naive[table].grant(&c.ask, c.asked, table, m.store.limitsFor(c.holding, &c.ask))
 				must(m.t, status == OverLimit && (!fits || m.limits.KeepGaps), "a call that fits is %v", status)
 				m.store.Discard(&c.ask)
 				return false
@@ -219,6 +225,9 @@ func (m *model) retry(*rapid.T) {
 // try plans a call, and grants it, refuses it or has it wait. It reports whether it has been granted.
 func (m *model) try(x *modelTxn, c *modelCall) bool {
 	h, p := c.holding, &m.plan
+	if m.limits.Least > 0 && !h.Table.ID.IsSharded() && pick(m, false, false, false, true) {
+		c.ask.lowered = ShortOfMemory
+	}
 	m.store.Plan(h, &c.ask, p)
 	after := m.checkPlan(x.naive[h.Table.ID], c)
 	if p.Status == Fits && (m.checkConflicts(x, h, after) || pick(m, false, false, false, true)) {
@@ -247,16 +256,31 @@ func (c *modelCall) isFolded() bool {
 // checkPlan returns what the call would leave. Where the rules leave a choice of cover, it checks the one that was made.
 func (m *model) checkPlan(n naive, c *modelCall) naive {
 	p, table := &m.plan, c.holding.Table.ID
-	after, fits, cover := n.grant(&c.ask, c.asked, table, m.limits)
+	limits := m.store.limitsFor(c.holding, &c.ask)
+	if p.Budget > limits.Budget {
+		must(m.t, c.holding.recordedBelow(exclusive) > 0, "the budget has not fallen for %v", n.items)
+		limits = m.limits
+	}
+	after, fits, cover := n.grant(&c.ask, c.asked, table, limits)
 	exact, weight := n.withExact(&c.ask, c.asked)
-	if folded := c.isFolded(); !m.limits.KeepGaps && !folded {
+	runs := n.unbrokenRuns(exact, table, limits.Least)
+	mayStraddleWrites := limits.Least > 0 && len(p.cover) > len(cover) && int(c.holding.tally.recorded[keyspace.NoKeyUpdate.Index()]) > limits.Least
+	if p.Status == Straddles {
+		must(m.t, limits.Least > 0 && (len(cover) > 0 || c.isFolded()), "a plan straddles for %v", exact.items)
+	} else if p.Cause == UnbrokenRun {
+		after = exact.withCover(p.cover)
+		modes := slices.DeleteFunc(runs, func(mode keyspace.Mode) bool { return c.holding.nonIntegers.has(mode.Index()) })
+		must(m.t, len(modes) > 0 && reflect.DeepEqual(p.cover, exact.hulls(modes...)), "%v is coarsened into %v", exact.items, p.cover)
+	} else if folded := c.isFolded(); !limits.KeepGaps && !folded && !mayStraddleWrites {
+		hasHadOthers := func(mode keyspace.Mode) bool { return c.holding.nonIntegers.has(mode.Index()) }
+		must(m.t, len(cover) > 0 || !fits || len(slices.DeleteFunc(runs, hasHadOthers)) == 0, "the run %v stays exact", exact.items)
 		must(m.t, fits == (p.Status == Fits), "the plan is %v for %v", p.Status, after.items)
 	} else if p.Status != Fits {
-		must(m.t, !fits || m.limits.KeepGaps || c.waited, "a folded call is refused, and would leave %v", after.items)
+		must(m.t, !fits || limits.KeepGaps || c.waited, "a folded call is refused, and would leave %v", after.items)
 	} else {
 		must(m.t, folded || p.Coarsens == (len(cover) > 0), "a plan coarsens into %v, and not like %v", p.cover, cover)
 		after = exact.withCover(p.cover)
-		must(m.t, !p.Coarsens || after.fits(table, m.limits), "%v does not fit", after.items)
+		must(m.t, !p.Coarsens || after.fits(table, limits), "%v does not fit", after.items)
 		for _, r := range p.cover {
 			all := exact.hulls(r.mode)
 			must(m.t, !after.has(func(i item) bool { return i.mode == r.mode && i.form != Coarsened }), "%v leaves %v", p.cover, after.items)
@@ -274,7 +298,7 @@ func (m *model) checkPlan(n naive, c *modelCall) naive {
 	if after.has(isCoarsened) {
 		after.folded = max(after.folded+weight-after.weight(), 1)
 	}
-	must(m.t, p.Status != Fits || p.Entries == after.entries(), "%+v is planned for %+v, under %+v, and would make\n%v into\n%v", p, c.ask, m.limits, n.items, after.items)
+	must(m.t, p.Status != Fits || p.Entries == after.entries(), "%+v is planned for %+v, under %+v, and would make\n%v into\n%v", p, c.ask, limits, n.items, after.items)
 	return after
 }
 

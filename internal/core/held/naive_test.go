@@ -216,6 +216,48 @@ func (n naive) grant(a *Ask, asked []item, table keyspace.Table, l Limits) (afte
 	return after, after.fits(table, l) || len(c) == 0 && !lent && after.entries() == n.entries(), c
 }
 
+// unbrokenRuns returns the modes of exact, which is n after a call, that rule 6.4 has coarsened.
+func (n naive) unbrokenRuns(exact naive, table keyspace.Table, least int) (modes []keyspace.Mode) {
+	for _, mode := range writingModes {
+		adds := slices.ContainsFunc(exact.items[len(n.items):], func(i item) bool { return i.mode == mode })
+		entries := exact.entriesIn()[mode]
+		if exact.has(isCoarsened) {
+			entries -= 2
+		}
+		weaker := n.clone()
+		weaker.delete(func(i item) bool { return i.form != Keys || i.mode == mode || !mode.Covers(i.mode) })
+		if adds && least > 0 && entries > least && len(weaker.items) <= least && !table.IsSharded() && exact.isUnbroken(mode) {
+			modes = append(modes, mode)
+		}
+	}
+	return modes
+}
+
+func (n naive) isUnbroken(mode keyspace.Mode) bool {
+	own := n.clone()
+	own.delete(func(i item) bool { return i.mode != mode })
+	var ranges []keyspace.Range
+	for _, i := range own.items {
+		if i.form != Keys {
+			ranges = joined(append(ranges, i.span))
+		}
+	}
+	own.delete(func(i item) bool { return i.form != Keys })
+	for _, r := range ranges {
+		own.items = append(own.items, item{form: Explicit, mode: mode, span: r})
+	}
+	next := head(sorted(own.items)[0].span.Lo)
+	for _, i := range sorted(own.items) {
+		inRange := own.has(func(o item) bool { return o.form != Keys && o.span.Covers(i.span) })
+		outranked := n.has(func(o item) bool { return o.form == Keys && o.mode != mode && o.does(i) })
+		if rangeBytes(i.span) > 0 || head(i.span.Lo) > next || i.form == Keys && (inRange || outranked) {
+			return false
+		}
+		next = max(next, head(i.span.Hi)+1)
+	}
+	return true
+}
+
 // sorted returns items in an order that follows from them alone.
 func sorted(items []item) []item {
 	return slices.SortedFunc(slices.Values(items), func(a, b item) int {
@@ -232,6 +274,9 @@ func describe(h *Holding) (n naive) {
 	h.each(allModes, func(r *record) bool {
 		if r.form != Keys {
 			n.items = append(n.items, item{r.form, r.mode, r.span, r.call, r.savepoint, r.absorbed})
+		}
+		if r.form == Coarsened {
+			n.items[len(n.items)-1].savepoint = 0 // its cause
 		}
 		for _, k := range r.keys.appendTo(nil) {
 			n.items = append(n.items, item{mode: r.mode, span: only(k), call: r.call})

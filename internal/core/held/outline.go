@@ -1,23 +1,19 @@
 package held
 
 import (
-	"math"
 	"slices"
 	"sort"
 
 	"rowlock/internal/core/keyspace"
-	"rowlock/internal/core/packed"
 )
 
 // An outline collects what a replacement must cover. For a single range the bounds are enough.
 type outline struct {
-	spans  []keyspace.Range
-	lists  []*keyList
-	pack   *packed.Tree // or nil
-	keys   int          // in those
-	packed int          // in that
-	most   int          // ranges
-	mode   keyspace.Mode
+	spans []keyspace.Range
+	lists []*keyList
+	keys  int // in those
+	most  int // ranges
+	mode  keyspace.Mode
 }
 
 func (o *outline) add(r keyspace.Range) {
@@ -56,19 +52,34 @@ func (o *outline) addHolding(h *Holding) {
 	})
 }
 
+// addPack looks at no more keys of a pack than o has ranges. It cuts the pack where others hold keys, and then the widest piece
+// at its middle, again and again. So a gap that it misses is narrower than every piece that is left.
 func (o *outline) addPack(r *record) {
-	switch n, _ := r.holding.packing.set.Count(o.mode); {
-	case o.most == 1:
+	if o.most == 1 {
 		o.add(r.span)
-	case n >= 2*r.holding.store.sizes.pack: // by default that is mostSorted
-		o.pack, o.packed = r.tree(), n
-	default:
-		all := new(keyList)
-		for k := range r.tree().Scan(r.span, 0, math.MaxUint64) {
-			all.keys = append(all.keys, k)
-		}
-		o.addKeys(all)
+		return
 	}
+	var measure ruler
+	pieces, widths := []keyspace.Range{r.span}, []gap{measure.across(r.span)}
+	cut := func(i int, at keyspace.Key) {
+		gap := r.tree().Around(at)
+		below, above := keyspace.Range{Lo: pieces[i].Lo, Hi: gap.Lo}, keyspace.Range{Lo: gap.Hi, Hi: pieces[i].Hi}
+		pieces, widths = slices.Replace(pieces, i, i+1, below, above), slices.Replace(widths, i, i+1, measure.across(below), measure.across(above))
+	}
+	eachKeyAgainst(r.holding, o.mode, r.span, func(k keyspace.Key) bool {
+		if i := sort.Search(len(pieces), func(i int) bool { return k.Less(pieces[i].Hi) }); i < len(pieces) && pieces[i].Lo.Less(k) {
+			cut(i, k)
+		}
+		return len(pieces) <= o.most/2
+	})
+	for len(pieces) < o.most {
+		i := slices.Index(widths, slices.MinFunc(widths, widestFirst))
+		if widths[i] == noGap {
+			break
+		}
+		cut(i, measure.middle(pieces[i].Lo, pieces[i].Hi))
+	}
+	o.spans = append(o.spans, pieces...)
 }
 
 func (o *outline) addClaims(claims []Claim) {
@@ -84,7 +95,7 @@ func (o *outline) addClaims(claims []Claim) {
 }
 
 const (
-	// mostSorted is the most keys that an outline sorts, and likewise ranges. That is over three times the default budget.
+	// mostSorted is the most keys that an outline sorts, and likewise ranges. That is over three times the least budget.
 	mostSorted = 1 << 15
 	// mostCuts is how often a larger outline may cut its lists at gaps, besides once for each list. That takes about as long as the sort.
 	mostCuts = 1 << 17
@@ -93,11 +104,11 @@ const (
 // close joins all into as many ranges as there may be. If that is too much to sort, a sample says where the gaps are.
 // Each gap then costs a search in each list that lies across it, so among thousands of scattered lists only the best stay open.
 func (o *outline) close(h *Holding) []keyspace.Range {
-	if o.most == 1 || len(o.spans)+o.keys+o.packed == 0 {
+	if o.most == 1 || len(o.spans)+o.keys == 0 {
 		return o.spans
 	}
 	sample := o.sample()
-	if max(len(o.spans), o.keys) < mostSorted && o.pack == nil { // the sample is all
+	if max(len(o.spans), o.keys) < mostSorted { // the sample is all
 		o.spans, o.lists = sample, nil
 	} else {
 		sample = o.fillIn(sample)
@@ -119,18 +130,13 @@ func (o *outline) sample() []keyspace.Range {
 	for i := 0; i < len(o.spans); i += len(o.spans)/mostSorted + 1 {
 		spans = append(spans, o.spans[i])
 	}
-	at, stride := 0, uint64((o.keys+o.packed)/mostSorted+1)
+	at, stride := 0, uint64(o.keys/mostSorted+1)
 	for _, keys := range o.lists {
 		// The steps are uneven, or the same few places of every list could be all that is seen.
 		for ; at < keys.len(); at += 1 + int(keyspace.Mix(uint64(len(spans)))%(2*stride-1)) {
 			spans = append(spans, only(keys.at(at)))
 		}
 		at -= keys.len()
-	}
-	if o.pack != nil {
-		for _, k := range o.pack.Sample(nil, o.packed/int(stride)) {
-			spans = append(spans, only(k))
-		}
 	}
 	return joined(spans)
 }
@@ -184,13 +190,6 @@ func (o *outline) inside(gaps []keyspace.Range) (found []keyspace.Range, all boo
 			}
 		}
 	}
-	for i := 0; i < len(gaps) && o.pack != nil; i++ {
-		for k := range o.pack.Scan(gaps[i], 0, math.MaxUint64) {
-			if found = append(found, only(k)); len(found) > mostSorted {
-				return nil, false
-			}
-		}
-	}
 	return found, true
 }
 
@@ -215,13 +214,7 @@ func (o *outline) cutAt(gaps []keyspace.Key) (ranges []keyspace.Range, reached i
 			return nil, i
 		}
 	}
-	ends := slices.Concat([]keyspace.Key{keyspace.AllKeys.Lo}, gaps, []keyspace.Key{keyspace.AllKeys.Hi})
 	for i := range parts {
-		if o.pack != nil {
-			if span, any := o.pack.Bounds(keyspace.Range{Lo: ends[i], Hi: ends[i+1]}); any {
-				parts[i].add(span)
-			}
-		}
 		ranges = append(ranges, parts[i].spans...)
 	}
 	return joined(ranges), len(o.lists)

@@ -83,15 +83,12 @@ func (c *cut) takesMostOf(r *record) bool {
 
 // leftOf returns the keys of the pack r that a coarsening leaves, and their calls.
 func (c *cut) leftOf(r *record) (keys []keyspace.Key, calls []uint64) {
-	gap := r.span
-	for _, taken := range append(joined(slices.Collect(c.cover.ranges(r.mode))), only(r.span.Hi)) {
-		gap.Hi = taken.Lo
+	for _, gap := range c.cover.gapsIn(r.mode, r.span) {
 		for k, call := range r.tree().Scan(gap, 0, math.MaxUint64) {
 			if !c.cover.absorbs(r.mode, only(k)) {
 				keys, calls = append(keys, k), append(calls, call)
 			}
 		}
-		gap.Lo = taken.Hi
 	}
 	return keys, calls
 }

@@ -133,6 +133,7 @@ func (s *Store) charge(p *packing) {
 	if p.bytes = bytes; !p.untidy && p.set.MayBeDue() {
 		p.untidy, s.untidy = true, append(s.untidy, p)
 	}
+	s.countUncoarsenable(p.holding)
 }
 
 // HasToRebuild is false if Rebuild has nothing to do.
@@ -190,6 +191,7 @@ func (s *Store) packSome(p *packing) {
 	}
 	if len(done) > 0 {
 		s.remove(h, done)
+		s.countUncoarsenable(h)
 		s.allowance = 0
 	}
 }
@@ -278,7 +280,9 @@ func (s *Store) addPacked(h *Holding, c *Change, now clock.Time) bool {
 	}
 	loaded, ok := p.set.Load(c.mode, c.piece)
 	if ok {
-		p.last = max(p.last, loaded.LastCall)
+		if p.last = max(p.last, loaded.LastCall); loaded.NonIntegers {
+			h.nonIntegers |= setOf(c.mode)
+		}
 		s.notePacked(p, c.mode, loaded.Span, loaded.Doubled)
 		h.countPacked()
 	}

@@ -28,7 +28,7 @@ type record struct {
 	mode      keyspace.Mode
 	bytes     int32
 	call      uint64
-	savepoint uint64
+	savepoint uint64 // as in Change
 	since     clock.Time
 	span      keyspace.Range // a range, or the bounds of keys
 	keys      keyList
@@ -88,6 +88,18 @@ func (r *record) common(keys []keyspace.Key, yield func(int) bool) bool {
 	return true
 }
 
+// keysIn yields in order the keys of r in span. It reports false if yield did.
+func (r *record) keysIn(span keyspace.Range, yield func(keyspace.Key) bool) bool {
+	if r.packed {
+		for k := range r.tree().Scan(span, 0, math.MaxUint64) {
+			if !yield(k) {
+				return false
+			}
+		}
+	}
+	return r.keys.each(span, yield)
+}
+
 // firstIn returns the lowest key of r in span, if its call is not before first.
 func (r *record) firstIn(span keyspace.Range, first uint64) (k keyspace.Key, found bool) {
 	if !r.packed {
@@ -120,7 +132,11 @@ func (s *Store) newRecord(h *Holding, c *Change, now clock.Time) *record {
 		r.keys.set(c.keys)
 		s.choosePlace(r)
 	}
+	if len(r.keys.keys) > 0 {
+		h.nonIntegers |= setOf(r.mode)
+	}
 	r.bytes = int32(r.cost())
+	h.bytes += int64(r.bytes)
 	s.spend(int64(r.bytes))
 	s.index(r)
 	return r
@@ -198,12 +214,14 @@ func (s *Store) free(r *record) (bytes int64) {
 	} else {
 		r.keys.words, r.keys.keys = emptied(r.keys.words[:0]), emptied(r.keys.keys)
 	}
+	s.freeing -= int64(r.bytes)
 	return int64(r.bytes)
 }
 
 // endEras takes all records in some modes out of the hands of h. They stay in its lists.
 func (s *Store) endEras(h *Holding, modes modeSet) {
 	era := s.unique()
+	h.nonIntegers &^= modes
 	for m := range h.eras {
 		if modes.has(m) {
 			h.eras[m], h.dead[m], h.trees[ranged][m], h.trees[run][m], h.trees[hashed][m] = era, 0, nil, nil, nil
@@ -221,6 +239,7 @@ func (s *Store) dropModes(h *Holding, modes modeSet) (bytes int64) {
 		for _, r := range all {
 			if modes.has(r.mode.Index()) {
 				dead = append(dead, r)
+				h.lose(int64(r.bytes))
 			} else {
 				*list = append(*list, r)
 			}
@@ -237,6 +256,8 @@ func (s *Store) dropAll(h *Holding) (bytes int64) {
 	}
 	s.endEras(h, allModes)
 	h.tally = tally{}
+	h.lose(h.bytes)
+	s.countUncoarsenable(h)
 	if t := h.Table; h.log != 0 {
 		if last := pop(&t.logs); last.holding != h {
 			t.logs[h.log-1], last.holding.log = last, h.log
@@ -292,10 +313,18 @@ func (s *Store) replace(l loss, absorbed int64) {
 	h.records[h.position(r)], fresh.bytes = fresh, int32(fresh.cost())
 	s.points.records.set(r.id, fresh)
 	fresh.enterTrees()
+	h.bytes -= int64(r.bytes - fresh.bytes)
 	s.Refund(int64(r.bytes - fresh.bytes))
 }
 
 func (h *Holding) kill(r *record) {
 	r.dead = true
 	h.dead[r.mode.Index()]++
+	h.lose(int64(r.bytes))
+}
+
+// lose notes that records of so many bytes are no longer held, and have yet to be freed.
+func (h *Holding) lose(bytes int64) {
+	h.bytes -= bytes
+	h.store.freeing += bytes
 }

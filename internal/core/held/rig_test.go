@@ -23,9 +23,24 @@ const (
 	blocked   = Invalid + 1 // somebody is in the way
 )
 
-var usualLimits = Limits{Budget: keyspace.DefaultBudget}
+var usualLimits = Limits{Budget: keyspace.LeastBudget}
 
 func newRig(memory int64, limits Limits) *rig { return &rig{Store: newTestStore(memory, limits)} }
+
+type rigMaker func(memory int64, limits Limits) *rig
+
+// withAndWithoutPacking runs a test twice. A large holding stays as records for as long as an early call of its transaction is open.
+func withAndWithoutPacking(t *testing.T, test func(*testing.T, rigMaker)) {
+	for name, above := range map[string]int{"packed": defaultPackAbove, "as records": mostEntries} {
+		t.Run(name, func(t *testing.T) {
+			test(t, func(memory int64, limits Limits) *rig {
+				r := newRig(memory, limits)
+				r.sizes.pack = above
+				return r
+			})
+		})
+	}
+}
 
 func (r *rig) Begin() *Branch {
 	b := r.Store.Begin()
@@ -46,6 +61,7 @@ func (r *rig) begin(b *Branch, table keyspace.Table) (*Holding, Status) {
 }
 
 func (r *rig) finish(h *Holding) Status {
+	r.Adapt(h, &r.ask)
 	r.Plan(h, &r.ask, &r.plan)
 	status := r.plan.Status
 	if status == Fits {

@@ -84,7 +84,11 @@ func (s *Store) possessions(h *Holding, c *Claim, a *Ask, earlier []Claim, taken
 			has[i] = possession{stronger(has[i].exact, exact), max(has[i].hold, hold)}
 		}
 	}
-	h.meetKeys(c.Keys, allModes, func(r *record, i int) step {
+	unknown := c.Keys
+	if a.kept != nil && a.kept.newAt == h.Basis() {
+		unknown = nil
+	}
+	h.meetKeys(unknown, allModes, func(r *record, i int) step {
 		if taken == nil || !taken.takes(r, only(c.Keys[i])) {
 			note(i, i+1, r.mode, r.gives(c.Mode, a))
 		}

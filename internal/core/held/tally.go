@@ -111,4 +111,4 @@ const mostEntries = 1 << 30
 func (l Limits) exact() int { return min(max(l.ExactLimit, l.Budget), mostEntries) }
 
 // mostRecords bounds a holding where the limit, which counts a key once, does not: a key has a record for each open call that names it.
-func (l Limits) mostRecords() int { return min(16*max(l.exact(), keyspace.DefaultBudget), mostEntries) }
+func (l Limits) mostRecords() int { return min(16*max(l.exact(), keyspace.LeastBudget), mostEntries) }

@@ -17,6 +17,10 @@ func (s *Store) freeSome(list *[]*record) (bytes int64) {
 	for len(*list) > 0 && s.allowance > 0 {
 		bytes += s.free(pop(list))
 	}
+	if s.freeing != s.toldFreeing {
+		s.config.Memory.freeing.Add(s.freeing - s.toldFreeing)
+		s.toldFreeing = s.freeing
+	}
 	return bytes
 }
 

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"math"
 
 	"rowlock/internal/core/keyspace"
@@ -51,6 +52,7 @@ func describePeek(m *wire.Request, t *Txn, table keyspace.Table, mode keyspace.M
 func (h *Holder) reportAnswered(c *Call, a *ask, br *branch, reply *wire.Reply) {
 	switch c.reports--; {
 	case reply.Status == wire.Status_OK:
+		a.Budget = cmp.Or(a.Budget, wire.UnpackBudget(reply.Budget))
 		h.takeReport(c, a, br, reply)
 	case len(reply.Pending) > 0:
 		h.askForReport(c, a, br)

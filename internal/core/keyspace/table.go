@@ -5,12 +5,13 @@ import "strconv"
 // A cluster has DefaultShards unless it is created with another number, of at most MaxShards.
 const DefaultShards, MaxShards = 64, 4096
 
-// DefaultBudget applies where neither the table nor the cluster sets one.
-const DefaultBudget = 10_000
+// An adaptive budget is MostBudget, and falls to LeastBudget where coarsening is free or needed.
+// LeastBudget is also the fixed budget where neither the table nor the cluster sets any.
+const LeastBudget, MostBudget = 10_000, 16_000_000
 
 // ManyKeys is how many a transaction must have locked in order to count as large. It then has much to lose, so it never
 // yields (rule 24 of the contract) and never waits for credit.
-const ManyKeys = DefaultBudget / 10
+const ManyKeys = 1000
 
 // A Table is a number. The top bit marks a sharded table.
 type Table uint64

@@ -77,7 +77,7 @@ func BenchmarkShort(b *testing.B) {
 		}},
 	} {
 		b.Run("beside "+beside.name, func(b *testing.B) {
-			r, dice := newRig(b, keyspace.DefaultBudget, 1<<32, withoutGates), rand.New(rand.NewPCG(3, 4))
+			r, dice := newRig(b, keyspace.LeastBudget, 1<<32, withoutGates), rand.New(rand.NewPCG(3, 4))
 			beside.setUp(r)
 			var calls [][]keyspace.Key
 			for i := range 4096 {
@@ -109,7 +109,7 @@ func BenchmarkHandOver(b *testing.B) {
 	} {
 		for _, waiters := range []int{10, 50_000} {
 			b.Run(fmt.Sprintf("%s,waiters=%d", hot.name, waiters), func(b *testing.B) {
-				r := newRig(b, keyspace.DefaultBudget, 1<<32, withoutGates)
+				r := newRig(b, keyspace.LeastBudget, 1<<32, withoutGates)
 				r.granted = append(r.granted, r.lockAs(Granted, hot.request(r)))
 				for range waiters {
 					r.lockAs(Waiting, hot.request(r))
@@ -130,7 +130,7 @@ func BenchmarkHandOver(b *testing.B) {
 func BenchmarkPileBehindASettlement(b *testing.B) {
 	var join, widen, wake steps
 	for b.Loop() {
-		r, dice := newRig(b, keyspace.DefaultBudget, 1<<32, withoutGates), newDice()
+		r, dice := newRig(b, keyspace.LeastBudget, 1<<32, withoutGates), newDice()
 		settlement := r.pileUp(0)
 		for i := range int64(50_000) {
 			keys := append(ints(-1<<30+i), scattered(dice, int(i%30))...)
@@ -191,7 +191,7 @@ func BenchmarkDayFarAway(b *testing.B) {
 	const gap, hold, patience = 100 * time.Microsecond, 400, 50_000
 	for _, skew := range []float64{0, 0.6} {
 		b.Run(fmt.Sprint("skew=", skew), func(b *testing.B) {
-			r, dice := newRig(b, keyspace.DefaultBudget, 1<<32, Bounds{}), newDice()
+			r, dice := newRig(b, keyspace.LeastBudget, 1<<32, Bounds{}), newDice()
 			calls := make([][]keyspace.Key, 1<<14)
 			for i := range calls {
 				for range 1 + dice.IntN(30) {

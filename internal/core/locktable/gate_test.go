@@ -86,7 +86,7 @@ func TestHoldersThatOutlastAJamDoNotKeepTheGateShut(t *testing.T) {
 // A newcomer wants key 0 of a sharded table. Transactions that hold locks elsewhere take that key one after another, each for two ticks of
 // the gate's clock. Other newcomers each lock a key of their own, and use up the gate's permits whenever the key is about to be free.
 func TestACallThatIsSentBackToAShardedGateIsPassedAtMost64Times(t *testing.T) {
-	r := newRig(t, keyspace.DefaultBudget, 1<<30, Bounds{})
+	r := newRig(t, keyspace.LeastBudget, 1<<30, Bounds{})
 	lock := func(key int, holder bool) (*Branch, Outcome) {
 		b, req := r.Begin(), r.request(exclusive, ints(key)...)
 		req.Table, req.Holder = keyspace.Sharded(1), holder

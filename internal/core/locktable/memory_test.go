@@ -23,7 +23,7 @@ func liveHeap() int64 {
 func TestWaitersAreChargedForTheirHeap(t *testing.T) {
 	for name, keys := range map[string]int{"one key": 0, "30 keys": 29, "1,000 keys": 999} {
 		for place, bounds := range map[string]Bounds{"inside": withoutGates, "outside": {Permits: 1}} {
-			r, dice, before := newRig(t, keyspace.DefaultBudget, 1<<30, bounds), newDice(), liveHeap()
+			r, dice, before := newRig(t, keyspace.LeastBudget, 1<<30, bounds), newDice(), liveHeap()
 			r.open(Granted, ints(-1)...)
 			var waits []*Wait
 			for r.store.Bytes() < 16<<20 {
@@ -63,7 +63,7 @@ func TestAQueueThatFillsMemoryIsServedWithinIt(t *testing.T) {
 	const limit = 16 << 20
 	for _, others := range []int{0, 29, 300, 400, 500, 600, 700} {
 		for _, mode := range []keyspace.Mode{shared, exclusive} {
-			r := newRig(t, keyspace.DefaultBudget, limit, withoutGates)
+			r := newRig(t, keyspace.LeastBudget, limit, withoutGates)
 			r.granted = append(r.granted, r.open(Granted, ints(-1)...))
 			waiting := r.fill(mode, others)
 			for turn := 0; turn < len(r.granted); turn++ {
@@ -78,7 +78,7 @@ func TestAQueueThatFillsMemoryIsServedWithinIt(t *testing.T) {
 }
 
 func TestAWaiterIsNotRefusedForBeingLookedAtWhileMemoryIsFull(t *testing.T) {
-	r := newRig(t, keyspace.DefaultBudget, 8<<20, withoutGates)
+	r := newRig(t, keyspace.LeastBudget, 8<<20, withoutGates)
 	r.config.Done = func(_ *Wait, res Result) { t.Fatalf("a call that waited was answered %+v", res) }
 	holder := r.open(Granted, ints(-1)...)
 	r.fill(exclusive, 15)
@@ -137,7 +137,7 @@ func TestAFrameOutOfTurnFailsItsRequestAndTheRestAreDropped(t *testing.T) {
 
 func TestWaitersStayWithinMemoryWhenTheirRangeGoes(t *testing.T) {
 	const limit = 8 << 20
-	r, dice := newRig(t, keyspace.DefaultBudget, limit, withoutGates), newDice()
+	r, dice := newRig(t, keyspace.LeastBudget, limit, withoutGates), newDice()
 	r.open(Granted, ints(-1)...)
 	settlement := r.lockAs(Granted, asRange(r.request(exclusive, ints(-9, -5)...)))
 	for outcome := Waiting; outcome == Waiting && r.memory.Used() < limit*95/100; {
@@ -152,7 +152,7 @@ func TestWaitersStayWithinMemoryWhenTheirRangeGoes(t *testing.T) {
 func TestWaitersStayWithinMemoryWhenTheyComeToNeedAReplacement(t *testing.T) {
 	const limit, calls = 8 << 20, 100
 	for _, keepGaps := range []bool{false, true} {
-		r := newRig(t, keyspace.DefaultBudget, limit, Bounds{})
+		r := newRig(t, keyspace.LeastBudget, limit, Bounds{})
 		r.limits.KeepGaps = keepGaps
 		ended := 0
 		r.config.Done = func(*Wait, Result) { ended++ }
@@ -162,7 +162,7 @@ func TestWaitersStayWithinMemoryWhenTheyComeToNeedAReplacement(t *testing.T) {
 			req.Holder, req.Floor = true, floor
 			r.want(want, r.Lock(b, &req, r.clock))
 		}
-		for i := range keyspace.DefaultBudget/2 - 1 {
+		for i := range keyspace.LeastBudget/2 - 1 {
 			req := asRange(r.request(exclusive, ints(10*i, 10*i+5)...))
 			ask(Granted, req, req.Call)
 		}
@@ -187,7 +187,7 @@ func TestWaitersStayWithinMemoryWhenTheyComeToNeedAReplacement(t *testing.T) {
 // The calls are granted into the hash table, because too many runs overlap among the held keys.
 func TestWaitersStayWithinMemoryWhenTheyAreGranted(t *testing.T) {
 	const limit, each = 16 << 20, 4000
-	r, before := newRig(t, keyspace.DefaultBudget, limit, withoutGates), liveHeap()
+	r, before := newRig(t, keyspace.LeastBudget, limit, withoutGates), liveHeap()
 	for i := range int64(4) {
 		r.open(Granted, keysEvery(1<<32, -1-2*i, 100<<32)...)
 	}

@@ -26,9 +26,9 @@ func (r *rig) readAndUpdate(n int) *Branch {
 }
 
 func TestAPickAtTheBudgetPlansNoReplacementForEachCandidate(t *testing.T) {
-	const rows, candidates = keyspace.DefaultBudget - 2, 1500
+	const rows, candidates = keyspace.LeastBudget - 2, 1500
 	for _, keepGaps := range []bool{false, true} {
-		r, queue := newRig(t, keyspace.DefaultBudget, 1<<30, withoutGates), accounts(1, 100_000, 100_000+candidates)
+		r, queue := newRig(t, keyspace.LeastBudget, 1<<30, withoutGates), accounts(1, 100_000, 100_000+candidates)
 		r.limits.KeepGaps = keepGaps
 		worker := r.readAndUpdate(rows)
 		scan := asRange(r.request(shared, queue[0], queue[candidates-1]))
@@ -48,7 +48,7 @@ func TestAPickAtTheBudgetPlansNoReplacementForEachCandidate(t *testing.T) {
 }
 
 func TestAReplacementIsNotPlannedForEachCheckOfAnEdge(t *testing.T) {
-	const rows = keyspace.DefaultBudget
+	const rows = keyspace.LeastBudget
 	for name, c := range map[string]struct {
 		manner   wire.Manner
 		keepGaps bool
@@ -79,7 +79,7 @@ func TestAReplacementIsNotPlannedForEachCheckOfAnEdge(t *testing.T) {
 }
 
 func TestAReplacementIsNotPlannedForEachHolderThatLeavesItsWay(t *testing.T) {
-	const rows, holders = keyspace.DefaultBudget, 40
+	const rows, holders = keyspace.LeastBudget, 40
 	for _, keepGaps := range []bool{false, true} {
 		r := newRig(t, rows, 1<<30, withoutGates)
 		r.limits.KeepGaps = keepGaps

@@ -162,7 +162,7 @@ func TestAPartAtTheBackOfALongQueueHearsThatItIsStuck(t *testing.T) {
 // A range brings a whole tail forward. The memory for that must not come out of the room which is left for others.
 func TestATailThatComesForwardLeavesRoomForShortTransactions(t *testing.T) {
 	for _, others := range []int{15, 31, 39} {
-		r := newRig(t, keyspace.DefaultBudget, 8<<20, withoutGates)
+		r := newRig(t, keyspace.LeastBudget, 8<<20, withoutGates)
 		r.config.Done = func(_ *Wait, res Result) { t.Fatalf("a call that waited was answered %+v", res) }
 		r.open(Granted, ints(-1)...)
 		const forTwoMore = 4 << 10 // or it is chance whether the last call that fitted has left that much

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAnUncontendedTransactionAllocatesNothingAndLeavesNoWork(t *testing.T) {
-	r, keys := newRig(t, keyspace.DefaultBudget, 1<<30, Bounds{}), keysEvery(1, 1, 30)
+	r, keys := newRig(t, keyspace.LeastBudget, 1<<30, Bounds{}), keysEvery(1, 1, 30)
 	r.pileUp(100)
 	allocations := testing.AllocsPerRun(100, func() {
 		if r.Release(r.open(Granted, keys...), r.clock); r.slices() > 0 {
@@ -23,7 +23,7 @@ func TestAnUncontendedTransactionAllocatesNothingAndLeavesNoWork(t *testing.T) {
 }
 
 func TestStandingWaitersCostNoWork(t *testing.T) {
-	r := newRig(t, keyspace.DefaultBudget, 1<<30, withoutGates)
+	r := newRig(t, keyspace.LeastBudget, 1<<30, withoutGates)
 	r.pileUp(1000)
 	r.open(Granted, ints(0)...)
 	r.queueUp(1000)
@@ -56,7 +56,7 @@ func TestAHandOverWakesNoQueue(t *testing.T) {
 }
 
 func TestAPileIsNotWokenByTheWorkOfItsBlocker(t *testing.T) {
-	r := newRig(t, keyspace.DefaultBudget, 1<<30, withoutGates)
+	r := newRig(t, keyspace.LeastBudget, 1<<30, withoutGates)
 	job := r.pileUp(1000)
 	r.want(Granted, r.lock(job, shared, ints(-1)...))
 	for range 100 {
@@ -72,7 +72,7 @@ func TestAPileIsNotWokenByTheWorkOfItsBlocker(t *testing.T) {
 			t.Errorf("%s has woken it", name)
 		}
 	}
-	r.want(Granted, r.lock(job, exclusive, keysEvery(1, -1<<29, -1<<29+keyspace.DefaultBudget)...))
+	r.want(Granted, r.lock(job, exclusive, keysEvery(1, -1<<29, -1<<29+keyspace.LeastBudget)...))
 	if looks := r.slices(); looks > 20 {
 		t.Errorf("widening the range takes %d slices", looks)
 	}
@@ -80,7 +80,7 @@ func TestAPileIsNotWokenByTheWorkOfItsBlocker(t *testing.T) {
 
 func TestAMassWakeUpIsFairAndServesBystanders(t *testing.T) {
 	const pile = 5000
-	r := newRig(t, keyspace.DefaultBudget, 1<<30, withoutGates)
+	r := newRig(t, keyspace.LeastBudget, 1<<30, withoutGates)
 	settlement := r.lockAs(Granted, asRange(r.request(exclusive, ints(0, pile)...)))
 	for i := range pile {
 		r.open(Waiting, ints(i)...)
@@ -99,7 +99,7 @@ func TestAMassWakeUpIsFairAndServesBystanders(t *testing.T) {
 func TestTheWakeQueueSpreadsAHerd(t *testing.T) {
 	const herd = 4000
 	for manner, blocker := range map[wire.Manner][]keyspace.Key{wire.Manner_WAIT: keysEvery(1, 0, herd), wire.Manner_AWAIT: ints(0)} {
-		r := newRig(t, keyspace.DefaultBudget, 1<<30, withoutGates)
+		r := newRig(t, keyspace.LeastBudget, 1<<30, withoutGates)
 		holder := r.open(Granted, blocker...)
 		r.sleep(wire.LongAfter)
 		for i := range herd {
@@ -119,7 +119,7 @@ func TestTheWakeQueueSpreadsAHerd(t *testing.T) {
 }
 
 func TestTheWakeQueueCostsACallOneLookHoweverManyQueueBehindIt(t *testing.T) {
-	r, keys := newRig(t, keyspace.DefaultBudget, 1<<30, withoutGates), keysEvery(2, 0, 2000)
+	r, keys := newRig(t, keyspace.LeastBudget, 1<<30, withoutGates), keysEvery(2, 0, 2000)
 	settlement := r.pileUp(1000)
 	r.open(Granted, keys[0])
 	r.sleep(time.Second)

@@ -7,6 +7,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
@@ -98,6 +99,25 @@ func (o *Owner) Yields() []Yield {
 	o.history.mu.Lock()
 	defer o.history.mu.Unlock()
 	return slices.Clone(o.history.yields)
+}
+
+// A Coarsening says why a transaction's keys in a table have been replaced.
+type Coarsening struct {
+	Txn    deadlock.TxnID
+	Label  string
+	Table  keyspace.Table
+	Cause  held.Cause
+	Budget int
+	Locked int64 // its weight in the shard
+}
+
+func (s *shard) noteCoarsening(b *branch, table keyspace.Table, result *locktable.Result) {
+	if s.counts.Coarsenings++; !result.NewCause {
+		return
+	}
+	if s.counts.Coarsened[result.Cause]++; s.o.config.Coarsened != nil {
+		s.o.config.Coarsened(Coarsening{b.id, b.label, table, result.Cause, result.Budget, b.weight()})
+	}
 }
 
 // A WaitSample stands for some calls that began to wait.

@@ -63,7 +63,7 @@ func TestAGrantSaysWhatTheTransactionHas(t *testing.T) {
 		t.Errorf("picked %v", picked)
 	}
 	p.waits(lockOf(4, 1, 2))
-	if got, want := r.Stats(r.now).Counts, (Counts{Calls: 7, Waits: 1, GapWaits: 1, Coarsenings: 1, Refused: 1}); got != want {
+	if got, want := r.Stats(r.now).Counts, (Counts{Calls: 7, Waits: 1, GapWaits: 1, Coarsenings: 1, Refused: 1, Coarsened: [held.NumCauses]uint64{held.OverBudget: 1}}); got != want {
 		t.Errorf("the counts are %+v", got)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
@@ -26,6 +27,8 @@ type Counts struct {
 	Passes      uint64 // cycles resolved by changing the order of a queue
 	Yields      uint64 // holders that yielded to a waiter here
 	Reaped      uint64 // branches whose client's lease ran out
+
+	Coarsened [held.NumCauses]uint64 // holdings, by their cause
 }
 
 func (c *Counts) add(other *Counts) {
@@ -40,6 +43,9 @@ func (c *Counts) add(other *Counts) {
 	c.Passes += other.Passes
 	c.Yields += other.Yields
 	c.Reaped += other.Reaped
+	for cause, n := range other.Coarsened {
+		c.Coarsened[cause] += n
+	}
 }
 
 // Stats describe a node.

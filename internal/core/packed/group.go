@@ -205,25 +205,32 @@ type query struct {
 
 // scan yields the keys of g that q asks for, ascending, or with a step of -1 descending.
 func (g *group) scan(q *query, step int, yield func(keyspace.Key, uint64) bool) bool {
-	var fresh []entry
-	for e := range entriesOf(g.inbox, min(q.last, g.inboxTo)) {
-		if e.call >= q.first && bytes.Compare(q.lo, e.key) <= 0 && bytes.Compare(e.key, q.hi) <= 0 {
-			fresh = append(fresh, e)
+	// Most scans stop at the first key. So only the first of the inbox is found at once, and the rest when that has been yielded.
+	before := func(a, b entry) int { return step * byKey(a, b) }
+	inInbox := func(yield func(entry) bool) {
+		for e := range entriesOf(g.inbox, min(q.last, g.inboxTo)) {
+			if e.call >= q.first && byKey(entry{key: q.lo}, e) <= 0 && byKey(e, entry{key: q.hi}) <= 0 && !yield(e) {
+				return
+			}
 		}
 	}
-	// Most scans stop at the first key, so the rest are sorted only when they are needed.
-	before, sorted := func(a, b entry) int { return step * byKey(a, b) }, false
+	fresh, sorted := make([]entry, 0, 1), false
+	for e := range inInbox {
+		if len(fresh) == 0 || before(e, fresh[0]) < 0 {
+			fresh = append(fresh[:0], e)
+		}
+	}
 	var next keyspace.Key
 	if len(fresh) > 0 {
-		next = keyspace.Bytes(slices.MinFunc(fresh, before).key)
+		next = keyspace.Bytes(fresh[0].key)
 	}
 	yieldFresh := func(until *keyspace.Key) bool {
 		for len(fresh) > 0 && (until == nil || step*next.Compare(*until) < 0) {
-			if !sorted {
-				slices.SortFunc(fresh, before)
-			}
-			if sorted = true; !yield(next, fresh[0].call) {
+			if !yield(next, fresh[0].call) {
 				return false
+			}
+			if !sorted {
+				fresh, sorted = slices.SortedFunc(inInbox, before), true
 			}
 			if fresh = fresh[1:]; len(fresh) > 0 {
 				next = keyspace.Bytes(fresh[0].key)

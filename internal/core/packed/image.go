@@ -56,6 +56,8 @@ type Loaded struct {
 	Span     keyspace.Range
 	LastCall uint64
 	Doubled  bool // the set has one of its keys in another mode
+
+	NonIntegers bool // one of its keys is not 8 bytes long
 }
 
 // Load adds a piece of an image. It refuses one that is malformed, or does not follow all that s has had in the mode.
@@ -83,6 +85,7 @@ func (s *Set) Load(mode keyspace.Mode, piece []byte) (l Loaded, ok bool) {
 	var keys []keyspace.Key
 	hasOtherModes := slices.ContainsFunc(keyspace.Modes[:], func(o keyspace.Mode) bool { return o != mode && len(s.In(o).groups) > 0 })
 	for _, e := range entries {
+		l.NonIntegers = l.NonIntegers || len(e.key) != 8
 		if s.entries[m].add(e.call, 1); hasOtherModes {
 			keys = append(keys, keyspace.Bytes(e.key))
 		}

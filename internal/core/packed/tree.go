@@ -113,6 +113,17 @@ func (t *Tree) Bounds(r keyspace.Range) (bounds keyspace.Range, any bool) {
 	return bounds, false
 }
 
+// Around returns the keys of t that are next to k, which must lie within its bounds.
+func (t *Tree) Around(k keyspace.Key) (gap keyspace.Range) {
+	for gap.Lo = range t.scan(keyspace.Range{Lo: keyspace.AllKeys.Lo, Hi: k}, 0, math.MaxUint64, -1) {
+		break
+	}
+	for gap.Hi = range t.scan(keyspace.Range{Lo: k, Hi: t.top}, 0, math.MaxUint64, 1) {
+		break
+	}
+	return gap
+}
+
 // Sample appends up to n keys from all over t.
 func (t *Tree) Sample(keys []keyspace.Key, n int) []keyspace.Key {
 	for i := 0; i < n && len(t.groups) > 0; i++ {

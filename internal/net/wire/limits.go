@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"unicode/utf8"
+
+	"rowlock/internal/core/keyspace"
 )
 
 // Sizes, in bytes. Requests are small so that no call holds up those behind it on a link.
@@ -52,6 +54,12 @@ func (r *Request) Cost() uint64 {
 	}
 	return CallCost + uint64(len(r.Keys))
 }
+
+// PackBudget returns Reply.Budget, which takes no bytes for the default one.
+func PackBudget(budget int) uint64 { return uint64(budget) ^ keyspace.LeastBudget }
+
+// UnpackBudget is the inverse.
+func UnpackBudget(packed uint64) int { return int(packed ^ keyspace.LeastBudget) }
 
 // ClientID returns the public id of the client that knows token.
 func ClientID(token []byte) uint64 { return ProvenID(IDProof(token)) }

@@ -183,6 +183,9 @@ type Ack struct {
 	Room int64 `protobuf:"zigzag64,8,opt,name=room,proto3" json:"room,omitempty"`
 	// All of that node's lock memory, which says how much of the room is only for short transactions.
 	Memory int64 `protobuf:"varint,9,opt,name=memory,proto3" json:"memory,omitempty"`
+	// How much of that is in use, as in held.Load.
+	Lasting       int64 `protobuf:"zigzag64,10,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	Uncoarsenable int64 `protobuf:"zigzag64,11,opt,name=uncoarsenable,proto3" json:"uncoarsenable,omitempty"`
 	// Of a log: it is from the owner's own disk; it answers a trial; and how many bytes the log takes there.
 	Local         bool  `protobuf:"varint,30,opt,name=local,proto3" json:"local,omitempty"`
 	Trial         bool  `protobuf:"varint,31,opt,name=trial,proto3" json:"trial,omitempty"`
@@ -280,6 +283,20 @@ func (x *Ack) GetRoom() int64 {
 func (x *Ack) GetMemory() int64 {
 	if x != nil {
 		return x.Memory
+	}
+	return 0
+}
+
+func (x *Ack) GetLasting() int64 {
+	if x != nil {
+		return x.Lasting
+	}
+	return 0
+}
+
+func (x *Ack) GetUncoarsenable() int64 {
+	if x != nil {
+		return x.Uncoarsenable
 	}
 	return 0
 }
@@ -734,7 +751,7 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\x05sheds\x18\n" +
 	" \x01(\x04R\x05sheds\x12\x10\n" +
 	"\x03log\x18\x1e \x01(\bR\x03log\x12\x14\n" +
-	"\x05trial\x18\x1f \x01(\bR\x05trial\"\xb5\x02\n" +
+	"\x05trial\x18\x1f \x01(\bR\x05trial\"\xf5\x02\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12\x1a\n" +
@@ -744,7 +761,10 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\x05sheds\x18\x06 \x01(\x04R\x05sheds\x12(\n" +
 	"\x04shed\x18\a \x03(\v2\x14.rowlock.wire.CutoffR\x04shed\x12\x12\n" +
 	"\x04room\x18\b \x01(\x12R\x04room\x12\x16\n" +
-	"\x06memory\x18\t \x01(\x03R\x06memory\x12\x14\n" +
+	"\x06memory\x18\t \x01(\x03R\x06memory\x12\x18\n" +
+	"\alasting\x18\n" +
+	" \x01(\x12R\alasting\x12$\n" +
+	"\runcoarsenable\x18\v \x01(\x12R\runcoarsenable\x12\x14\n" +
 	"\x05local\x18\x1e \x01(\bR\x05local\x12\x14\n" +
 	"\x05trial\x18\x1f \x01(\bR\x05trial\x12\x16\n" +
 	"\x06logged\x18  \x01(\x03R\x06logged\"H\n" +

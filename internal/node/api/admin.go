@@ -114,6 +114,7 @@ type TableChange struct {
 	Table       string  `json:"table"` // its String, or record.Default
 	Name        *string `json:"name,omitempty"`
 	Budget      *int    `json:"budget,omitempty"`
+	Adaptive    *bool   `json:"adaptive,omitempty"`
 	ExactLimit  *int    `json:"exact_limit,omitempty"`
 	Policy      *string `json:"policy,omitempty"`
 	MaxQueue    *int    `json:"max_queue,omitempty"`
@@ -125,6 +126,7 @@ type TableChange struct {
 func (c TableChange) Apply(s record.Settings) record.Settings {
 	set(&s.Name, c.Name)
 	set(&s.Budget, c.Budget)
+	set(&s.Adaptive, c.Adaptive)
 	set(&s.ExactLimit, c.ExactLimit)
 	set(&s.Policy, c.Policy)
 	set(&s.MaxQueue, c.MaxQueue)

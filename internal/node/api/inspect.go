@@ -60,6 +60,15 @@ type Holding struct {
 	Locked      int64       `json:"locked"`  // keys so far, with those folded into ranges
 	Entries     int         `json:"entries"` // retained; a range is 2
 	Bytes       int64       `json:"bytes"`
+	Coarsening  *Coarsening `json:"coarsening,omitempty"` // if it has a coarsened range
+}
+
+// A Coarsening says when and why a holding was last coarsened.
+type Coarsening struct {
+	AgoMs   float64 `json:"ago_ms"`
+	Cause   string  `json:"cause"`   // budget, run, memory or call
+	Because string  `json:"because"` // the same in words
+	Waiting int     `json:"waiting"` // calls, for its coarsened ranges, of those that the query selects
 }
 
 // A Wait is a waiting call, and one transaction that it waits for.

@@ -201,6 +201,7 @@ func TestConsole(t *testing.T) {
 	p.eval("document.getElementById('table').value = '8'")
 	p.shows("#keyspace .coarsened", "coarsened no-key-update")
 	p.shows("#keyspace .keys.shared", "1 key-share")
+	p.shows("#coarsenings", "ago, because its keys passed the table's budget or exact limit. Calls that wait for it: 0.")
 
 	p.shows("#state", "ready")
 	p.has(1, "section[hidden] #jams")

@@ -36,7 +36,7 @@ func TestTheGuidesCurlSession(t *testing.T) {
 	sh := exec.CommandContext(soon(t), "sh", "-c", script)
 	sh.Env = append(os.Environ(), "HTTP="+shared.Nodes()[0].HTTP)
 	got := string(must(sh.CombinedOutput())(t))
-	varying := regexp.MustCompile(` |,? ?"(fence|trustMs|waitedMs)": ?"?\d+"?|"cluster": ?"[^"]+|[0-9a-f]{16}-\d+|"value":.*`)
+	varying := regexp.MustCompile(` |,? ?"(fence|trustMs|waitedMs|budget)": ?"?\d+"?|"cluster": ?"[^"]+|[0-9a-f]{16}-\d+|"value":.*`)
 	if varying.ReplaceAllString(got, "") != varying.ReplaceAllString(want.String(), "") {
 		t.Fatalf("it printed:\n%s", got)
 	}

@@ -15,6 +15,6 @@ func (g service) SetTable(ctx context.Context, r *pb.SetTableRequest) (*pb.SetTa
 		return nil, status(err)
 	}
 	_, err = g.setTable(ctx, api.TableChange{Table: table.String(), Name: &r.Name, Budget: new(int(r.Budget)), ExactLimit: new(int(r.ExactLimit)),
-		Policy: &r.Policy, MaxQueue: new(int(r.MaxQueue)), IdleLimitMs: &r.IdleLimitMs})
+		Adaptive: &r.Adaptive, Policy: &r.Policy, MaxQueue: new(int(r.MaxQueue)), IdleLimitMs: &r.IdleLimitMs})
 	return &pb.SetTableResponse{}, adminStatus(err)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
@@ -31,14 +32,18 @@ func txnOf(s owner.Sighting) api.Txn {
 	return t
 }
 
-func (in *Inspector) holdingOf(h owner.Held) api.Holding {
+func (in *Inspector) holdingOf(h owner.Held, inGaps int) api.Holding {
+	var coarsening *api.Coarsening
+	if h.CoarsenedAt != 0 {
+		coarsening = &api.Coarsening{AgoMs: millis(clock.Now().Sub(h.CoarsenedAt)), Cause: h.Cause.String(), Because: h.Cause.Explain(), Waiting: inGaps}
+	}
 	keyspace.Sort(h.Sample)
 	return api.Holding{
 		Txn: txnOf(h.Txn), Node: in.config.Self.Name, Shard: h.Txn.Shard, Table: h.Table.String(),
 		KeyShare: h.Keys[keyspace.KeyShare.Index()], Shared: h.Keys[keyspace.Shared.Index()], Increment: h.Keys[keyspace.Increment.Index()],
 		NoKeyUpdate: h.Keys[keyspace.NoKeyUpdate.Index()], Exclusive: h.Keys[keyspace.Exclusive.Index()],
 		Sample: convert(slices.Compact(h.Sample), keyOf), Bounds: rangeOf(h.Bounds),
-		Locked: h.Locked, Entries: h.Entries, Bytes: h.Bytes,
+		Locked: h.Locked, Entries: h.Entries, Bytes: h.Bytes, Coarsening: coarsening,
 		Ranges: convert(h.Ranges, func(r held.HeldRange) api.HeldRange {
 			return api.HeldRange{Range: rangeOf(r.Range), Mode: r.Mode.String(), Coarsened: r.Coarsened}
 		}),

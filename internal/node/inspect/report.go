@@ -134,7 +134,13 @@ func longestFirst(a, b owner.Waiting) int { return cmp.Compare(b.Waited, a.Waite
 type lockList struct {
 	holdings ranking[owner.Held]
 	waits    ranking[owner.Waiting]
+	inGaps   map[holdingID]int // calls
 	total    int
+}
+
+type holdingID struct {
+	txn   deadlock.TxnID
+	table keyspace.Table
 }
 
 func newLockList(q api.Query) *lockList {
@@ -142,7 +148,8 @@ func newLockList(q api.Query) *lockList {
 	if q.Largest {
 		order = func(a, b owner.Held) int { return cmp.Compare(size(b.Locked, b.Entries), size(a.Locked, a.Entries)) }
 	}
-	return &lockList{holdings: ranking[owner.Held]{most: q.Limit, order: order}, waits: ranking[owner.Waiting]{most: q.Limit, order: longestFirst}}
+	return &lockList{holdings: ranking[owner.Held]{most: q.Limit, order: order}, waits: ranking[owner.Waiting]{most: q.Limit, order: longestFirst},
+		inGaps: map[holdingID]int{}}
 }
 
 // size ranks by keys locked. An explicit range adds none, but does count as entries.
@@ -160,10 +167,14 @@ func (l *lockList) waiting(w *owner.Waiting) {
 	if !w.Extra {
 		l.waits.add(*w)
 	}
+	if w.InGap() {
+		l.inGaps[holdingID{w.Blocker.ID, w.Table}]++
+	}
 }
 
 func (l *lockList) write(in *Inspector, r *api.Report) {
-	r.Locks = api.Locks{Held: convert(l.holdings.list(), in.holdingOf), Waiting: convert(l.waits.list(), in.waitOf), TotalHeld: l.total}
+	holdingOf := func(h owner.Held) api.Holding { return in.holdingOf(h, l.inGaps[holdingID{h.Txn.ID, h.Table}]) }
+	r.Locks = api.Locks{Held: convert(l.holdings.list(), holdingOf), Waiting: convert(l.waits.list(), in.waitOf), TotalHeld: l.total}
 }
 
 // A node reports so many blockers. Each has its longest wait, and the worst have more, up to shownWaits.

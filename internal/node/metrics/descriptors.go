@@ -87,6 +87,8 @@ var (
 	gapWaitsTotal                     = describe("gap_waits_total", "Calls that had to wait only because of a coarsened range.")
 	timeoutsTotal                     = describe("timeouts_total", "Waits that their callers gave up, at a timeout or a cancellation.")
 	coarseningsTotal                  = describe("coarsenings_total", "Times that a transaction's keys were replaced by a range.")
+	coarsenedHoldingsTotal            = describe("coarsened_holdings_total", "Transactions that were coarsened in a table, by the cause: budget, run, memory or call.", "cause")
+	gapWaitingCalls                   = describe("gap_waiting_calls", "Calls that are waiting for another transaction's coarsened range.")
 	refusedCallsTotal                 = describe("refused_calls_total", "Calls refused for a table's exact limit, or for want of lock memory.")
 	deadlocksTotal                    = describe("deadlocks_total", "Deadlocks whose victim was waiting here.")
 	yieldsTotal                       = describe("yields_total", "Transactions that yielded because a call waited for them here.")

@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"golang.org/x/sync/singleflight"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/callers"
@@ -200,6 +201,9 @@ func (out sink) counts(c owner.Counts) {
 	out.counter(gapWaitsTotal, c.GapWaits)
 	out.counter(timeoutsTotal, c.GivenUp)
 	out.counter(coarseningsTotal, c.Coarsenings)
+	for cause, n := range c.Coarsened {
+		out.add(prometheus.CounterValue, coarsenedHoldingsTotal, float64(n), held.Cause(cause).String())
+	}
 	out.counter(refusedCallsTotal, c.Refused)
 	out.counter(deadlocksTotal, c.Deadlocks)
 	out.counter(yieldsTotal, c.Yields)

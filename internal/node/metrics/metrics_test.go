@@ -75,6 +75,7 @@ func TestMetrics(t *testing.T) {
 
 	for _, line := range []string{
 		"calls_total 4", "waits_total 2", "gap_waits_total 1", "coarsenings_total 1", "wait_seconds_count 1",
+		`coarsened_holdings_total{cause="budget"} 1`, `coarsened_holdings_total{cause="memory"} 0`, "gap_waiting_calls 1",
 		"timeouts_total 1", `table_calls_total{table="0"} 2`, `table_waits_total{table="0"} 1`, `table_timeouts_total{table="0"} 0`, `table_timeouts_total{table="1"} 1`,
 		`shard_waiting_calls{shard="0"} 1`, "serving_shards 2", "cluster_shards 2", "quorum 1", "ready 1", "coordinator 1", "coordinators 1", `sick{seen=""} 0`,
 	} {

@@ -31,13 +31,16 @@ type tally struct {
 	longest        time.Duration // the histogram cannot show a wait that never ends
 	oldest, idlest time.Duration // of the roots. They grow even if every wait ends at a timeout
 	yielded        int
+	inGaps         int
 	roots          map[deadlock.TxnID]root
 }
 
 func (t *tally) add(v *owner.Survey) {
 	for i := range v.Waiting {
 		w := &v.Waiting[i]
-		t.longest = max(t.longest, w.Waited)
+		if t.longest = max(t.longest, w.Waited); w.InGap() && !w.Extra {
+			t.inGaps++
+		}
 		if w.Outside {
 			continue
 		} else if t.age(w.Blocker); w.Waited >= namedAfter {
@@ -72,6 +75,7 @@ func (out sink) survey(srv *server.Server) {
 		return
 	}
 	out.gauge(longestWaitSeconds, t.longest.Seconds())
+	out.gauge(gapWaitingCalls, float64(t.inGaps))
 	out.gauge(blockerAgeSeconds, t.oldest.Seconds())
 	out.gauge(blockerIdleSeconds, t.idlest.Seconds())
 	out.gauge(yieldedTransactions, float64(t.yielded))

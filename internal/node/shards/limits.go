@@ -32,7 +32,11 @@ func (old openPacks) follow(tables record.Tables) openPacks {
 func limits(tables record.Tables, packs openPacks) func(keyspace.Table) held.Limits {
 	of := func(own record.Settings) held.Limits {
 		s := own.Over(tables[record.Default])
-		return held.Limits{Budget: s.Budget, ExactLimit: s.ExactLimit, KeepGaps: s.Policy == record.KeepGaps, MaxQueue: s.MaxQueue, IdleLimit: s.IdleLimit()}
+		l := held.Limits{Budget: s.Budget, ExactLimit: s.ExactLimit, KeepGaps: s.Policy == record.KeepGaps, MaxQueue: s.MaxQueue, IdleLimit: s.IdleLimit()}
+		if s.Adaptive {
+			l.Least = keyspace.LeastBudget
+		}
+		return l
 	}
 	fallback, special := of(record.Settings{}), map[keyspace.Table]held.Limits{}
 	for name, s := range tables {

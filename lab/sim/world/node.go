@@ -99,6 +99,9 @@ func (n *Node) Touched(shard int) bool { return n.touched>>(shard%64)&1 != 0 }
 // Touch says that the present step may have changed any shard.
 func (n *Node) Touch() { n.touched = ^uint64(0) }
 
+// Load returns that of its lock memory.
+func (n *Node) Load() held.Load { return n.memory.Load() }
+
 // Leased reports whether n runs, and may grant.
 func (n *Node) Leased() bool { return !n.Dead && !n.Paused() && n.Clock() < n.grantee.Until() }
 

@@ -373,7 +373,7 @@ func (t *txn) lockEach(table keyspace.Table, from, to int64) *holder.Call {
 // The range has room only in place of shared keys inside it, which cannot be coarsened. Whatever becomes of its call, the transaction stays within its bound and loses no key.
 func TestARangeAtTheBoundNeverPassesIt(t *testing.T) {
 	t.Parallel()
-	const ms, table, budget, lo = time.Millisecond, 3, keyspace.DefaultBudget, 100_000
+	const ms, table, budget, lo = time.Millisecond, 3, keyspace.LeastBudget, 100_000
 	for _, fault := range []string{"none", "a timeout", "a break after the grant"} {
 		d := newBed(1, ms)
 		d.slowFailovers()
@@ -406,7 +406,7 @@ func TestARangeAtTheBoundNeverPassesIt(t *testing.T) {
 // Rule 7: the keys inside a range count until the next call, so this one passes the budget.
 func TestAWritingRangeAtTheBoundIsCoarsened(t *testing.T) {
 	t.Parallel()
-	const table, budget, lo = 3, keyspace.DefaultBudget, 100_000
+	const table, budget, lo = 3, keyspace.LeastBudget, 100_000
 	d := newBed(1, time.Millisecond)
 	x := d.begin(d.Clients[0])
 	d.do(x, lockAllOf(exclusively(table, consecutive(0, budget+1))))
@@ -428,7 +428,7 @@ func (d *bed) reachesUntilRelease(x *txn, c *holder.Call, table keyspace.Table, 
 // Rule 7: a replacement covers what another call has been granted, though that call fails afterwards.
 func TestAReplacementCoversAGrantedCallThatLaterFails(t *testing.T) {
 	t.Parallel()
-	const ms, table, elsewhere, budget, far = time.Millisecond, 3, 4, keyspace.DefaultBudget, 1_000_000
+	const ms, table, elsewhere, budget, far = time.Millisecond, 3, 4, keyspace.LeastBudget, 1_000_000
 	farKey := []keyspace.Key{keyspace.Int(far)}
 	for _, kind := range []string{"one call", "a LockAll", "a LockAll beside a LockAll"} {
 		d := newBed(1, ms)
@@ -459,7 +459,7 @@ func TestAReplacementCoversAGrantedCallThatLaterFails(t *testing.T) {
 // Rule 7: it does cover every call that returned before it began, though an older one still waits, and the word of that is lost or long.
 func TestAReplacementCoversEveryCallThatHasReturned(t *testing.T) {
 	t.Parallel()
-	const ms, table, budget, far = time.Millisecond, 3, keyspace.DefaultBudget, 1_000_000
+	const ms, table, budget, far = time.Millisecond, 3, keyspace.LeastBudget, 1_000_000
 	for _, c := range []struct {
 		calls  int64
 		breaks bool
@@ -491,7 +491,7 @@ func TestAReplacementCoversEveryCallThatHasReturned(t *testing.T) {
 // And what its transaction gains while it waits, though that makes no further call.
 func TestAReplacementThatWaitsCoversWhatIsGainedMeanwhile(t *testing.T) {
 	t.Parallel()
-	const ms, table, budget, far = time.Millisecond, 3, keyspace.DefaultBudget, 1_000_000
+	const ms, table, budget, far = time.Millisecond, 3, keyspace.LeastBudget, 1_000_000
 	for _, tables := range [][]keyspace.Table{{table}, {table, table + 1}} {
 		d := newBed(1, ms)
 		x, rival, gain := d.begin(d.Clients[0]), d.begin(d.Clients[1]), new(holder.Call)
@@ -515,7 +515,7 @@ func TestAReplacementThatWaitsCoversWhatIsGainedMeanwhile(t *testing.T) {
 // Rule 7. The far key is granted while the replacement waits, but its caller never hears of that.
 func TestAReplacementThatHasWaitedCoversAGrantedCallThatLaterFails(t *testing.T) {
 	t.Parallel()
-	const ms, table, budget, far = time.Millisecond, 3, keyspace.DefaultBudget, 1_000_000
+	const ms, table, budget, far = time.Millisecond, 3, keyspace.LeastBudget, 1_000_000
 	for _, breaks := range []bool{false, true} {
 		d := newBed(1, ms)
 		d.slowFailovers()
@@ -545,7 +545,7 @@ func TestAReplacementThatHasWaitedCoversAGrantedCallThatLaterFails(t *testing.T)
 // Rule 4. No other transaction holds or awaits anything, and the client could hear the grant.
 func TestAReplacementWhoseWayIsClearIsGrantedThoughItsOwnerCannotHearItsClient(t *testing.T) {
 	t.Parallel()
-	const ms, table, budget = time.Millisecond, 3, keyspace.DefaultBudget
+	const ms, table, budget = time.Millisecond, 3, keyspace.LeastBudget
 	d := newBed(1, ms)
 	d.slowFailovers()
 	x, rival := d.begin(d.Clients[0]), d.begin(d.Clients[1])

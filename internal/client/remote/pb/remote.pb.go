@@ -1316,6 +1316,7 @@ type Grant struct {
 	WaitedMs      uint32                 `protobuf:"varint,5,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	Cluster       string                 `protobuf:"bytes,6,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Truncated     bool                   `protobuf:"varint,7,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	Budget        int64                  `protobuf:"varint,9,opt,name=budget,proto3" json:"budget,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1404,6 +1405,13 @@ func (x *Grant) GetTruncated() bool {
 		return x.Truncated
 	}
 	return false
+}
+
+func (x *Grant) GetBudget() int64 {
+	if x != nil {
+		return x.Budget
+	}
+	return 0
 }
 
 type Failure struct {
@@ -1904,7 +1912,7 @@ const file_rowlock_remote_remote_proto_rawDesc = "" +
 	"renewed_ms\x18\t \x03(\rR\trenewedMs\x12\x14\n" +
 	"\x05ended\x18\n" +
 	" \x01(\x04R\x05ended\x12\x14\n" +
-	"\x05token\x18\x14 \x01(\tR\x05token\"\xf4\x01\n" +
+	"\x05token\x18\x14 \x01(\tR\x05token\"\x8c\x02\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x03R\x05fence\x12\x16\n" +
 	"\x06fences\x18\x02 \x03(\x03R\x06fences\x12-\n" +
@@ -1914,7 +1922,8 @@ const file_rowlock_remote_remote_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x01(\rR\aentries\x12\x1b\n" +
 	"\twaited_ms\x18\x05 \x01(\rR\bwaitedMs\x12\x18\n" +
 	"\acluster\x18\x06 \x01(\tR\acluster\x12\x1c\n" +
-	"\ttruncated\x18\a \x01(\bR\ttruncated\"\xcd\x01\n" +
+	"\ttruncated\x18\a \x01(\bR\ttruncated\x12\x16\n" +
+	"\x06budget\x18\t \x01(\x03R\x06budget\"\xcd\x01\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x124\n" +

@@ -1,5 +1,5 @@
 // One table's keys along an axis: a lane for each large holder, one for all the others, and one for the waiters.
-import { svg, byId, empty, tip, count, clip, keys, name, describeWait } from './draw.js';
+import { html, svg, byId, empty, tip, count, duration, clip, keys, name, describeWait } from './draw.js';
 
 const ownLanes = 5, laneHeight = 28, left = 210, right = 8;
 
@@ -63,7 +63,11 @@ const waiter = (w, x, y) => svg('path', {
   d: `M${x(w.keys.lo)} ${y + 6}H${x(w.keys.hi)}l5 12H${x(w.keys.lo) - 5}z`,
 }, tip(describeWait(w)));
 
+const coarsening = ({ txn, coarsening: c }) => html('p', {},
+  `${name(txn)} was coarsened ${duration(c.ago_ms)} ago, because ${c.because}. Calls that wait for it: ${count(c.waiting)}.`);
+
 export function drawKeyspace(locks) {
+  byId('coarsenings').replaceChildren(...locks.held.filter(h => h.coarsening).slice(0, ownLanes).map(coarsening));
   const panel = byId('keyspace'), width = Math.max(panel.clientWidth, 600);
   const all = [...locks.held.map(h => h.bounds), ...locks.waiting.map(w => w.keys)].flatMap(r => [r.lo, r.hi]);
   if (!all.length) {

@@ -1685,6 +1685,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xca
 	}
+	if m.Budget != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Budget))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.RangesOmitted {
 		i--
 		if m.RangesOmitted {
@@ -3210,6 +3215,9 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.RangesOmitted {
 		n += 2
+	}
+	if m.Budget != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Budget))
 	}
 	if len(m.RangeModes) > 0 {
 		l = 0
@@ -7483,6 +7491,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RangesOmitted = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Budget", wireType)
+			}
+			m.Budget = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Budget |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 105:
 			if wireType == 0 {
 				var v Mode
