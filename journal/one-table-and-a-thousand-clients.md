@@ -5,6 +5,7 @@
 - **Choice.** The last two.
 - **Deciding number.** From the fifth second on, the median is 24 to 36 ms. It was 72 to 1,114 ms.
 - **Status.** It stands. **The goal that nobody is refused is missed:** a load that steps from nothing to 50,000 a second still has 134 to 15,114 refused in its first 2 s.
+  **So is the ledger's:** these machines hold 15,000 payments a second from 1,000 clients, and not 100,000.
 
 *The code of what lost* is [a patch](figures/relays-that-come-sooner.patch) of d968e9c8, with switches in the environment.
 
@@ -73,3 +74,27 @@ That is within the noise, so it was left out. Clients still meet the next owner 
   Relays that stand ready before any crowd would end that, at the price of a hop for every call.
 - 100,000 a second is beyond such a core: the owner was idle for 8% of the time, and 6 to 19% failed in each second. One of the three machines that we drew was full at 50,000.
 - The first rule for [sick nodes](sick-nodes.md) took this owner's shards away just as its relays came, in five runs of six. The median was then 3 to 8 s.
+
+## The ledger on 63 cores
+
+There were 15 four-core nodes, three one-core coordinators, and 1,000 clients in 100 processes on 25 eight-core machines. These are single model-run runs of 10 to 20 s at 8edce14b, after 9 s of warm-up.
+The host took 2 to 50% of the nodes' cores, and a median of 4 to 31% of the clients'.
+
+| `ledger`, offered a second | committed a second | failed | p50, p99 |
+| --- | --- | --- | --- |
+| 15,000, calm | all | none | 42 ms, 146 ms |
+| 15,000, beside both settlements, of 1M rows each | all | none | 38 ms, 233 ms |
+| 25,000, calm | 25,100 in its second half | none | 0.9 s, 5.0 s |
+| 50,000 | 23,400 | 16% | 5.2 s |
+| 100,000 | 23,100 | 49% | 18 s |
+| 100,000, with `--lock-all --trust-lease 50ms` | 17,400 | 49% | 22 s |
+| 30,000, with those and `--release-later` | 17,200 | 39% | 0.4 s |
+
+**What stands in the way is packets.** A payment is 12 requests: a call, a `Validate` and a release for each of four owners. A client sends each owner one every 3 ms at 100,000 payments a second, and at 25,000 one every 13 ms. So none shares a packet.
+A relay's machine was full at 100,000 to 135,000 segments a second, the tunnel's own included, while the node had a fifth of its cores. The eleven that owned no busy table thus carry about 300,000 requests a second, which is what 25,000 payments make.
+The owners' lock tables had time to spare. Under `Run`, an overload also left the slowest payments with 20 to 60 calls, since refused attempts were repeated.
+
+The target needs four times fewer packets, which no setting gives. A client would have to reach all owners over one connection, so that the parts of a `LockAll`, a `Validate` and a `Release` each share a packet: 3 to 6 in place of 12.
+The public API's stream has that shape. Our one run of it was spoilt, since the benchmark sent all 1,000 streams to the three one-core seeds.
+
+The busiest owner was not killed, since no rate near the target held. In the run at 100,000, an owner first chose two other busy owners as relays, whose loads had not been reported yet.

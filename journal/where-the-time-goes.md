@@ -4,7 +4,7 @@
 - **Options.** Give busy machines less to do, shorten a tail, or change how machines wait for each other.
 - **Choice.** Send fewer packets, and take shards from slow machines. The lock table and the disk need no work for this load.
 - **Deciding number.** 97% of a typical bystander's time is spent between its client and an owner, where the owner's own work takes 0.07 ms of each call's 4.8.
-- **Status.** It describes 4be081d1. Repeat the run after each large change.
+- **Status.** The table describes 4be081d1, and a second night on busier hosts went far worse. Repeat the run after each large change.
 
 ## The question for separate machines
 
@@ -57,3 +57,16 @@ The tail can fall by 2.5 times, if slow machines give up their shards and a hot 
 
 1. What does the table say once sick nodes give up their shards? Is any healthy node taken for sick among 200, and how soon is one found that loses 5% of its packets, or is 30 ms late?
 2. How often does the quick lease suspect falsely there, also under loss and jitter, and what do its heartbeats cost?
+
+## The second night, at 621e2fc7
+
+The shape was the same, with two-core coordinators, for 110 s. **These hosts were far busier:** they took a median of 6% of a node's core and 24% from one node in ten, and half of two coordinators' cores. So the two nights do not compare.
+
+| | half | the slowest 1% | where the quickest 90% spent their time | why the last were last |
+| --- | --- | --- | --- | --- |
+| a bystander gets its locks | 20 ms | 2.9% failed. The slowest 1% of the rest took 9.3 s: 6.4 under way, 2.9 queued | 23.4 ms: 22.4 under way, 0.7 begun late, 0.3 queued | 99% of them were slowest in the busiest table |
+
+The machines' shares were as before: an owner computed for 4% of the time, sent for 24% and was idle for 53%. The settlement of 8M rows did not finish, since its calls took 22 ms and the run allowed 12.
+
+The busiest shard moved four times in 70 s, because its owners were taken for [sick](sick-nodes.md). Two of them lost under 7% of their cores. Each move cost 5 to 8 s in which a tenth to a fifth of all transactions were refused.
+From second 60 on its hottest key was also over its capacity. fb7f7642 asks for more evidence before a busy shard moves. **That has not run at this size.** [The quick lease](the-quick-lease.md) has the answer to the second question.
