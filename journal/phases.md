@@ -42,6 +42,7 @@ The first five rows are from a trial at b8a2a260. *Tight* is 64 callers that mak
 | **and a holder no longer passes a call because that call's wait is deep** | 44 | -4% | |
 
 With too many debits, 400 a second, credits and reads had a p99 as long as the debits' backlog. So a phase now stands at most 100 ms of arrivals behind the oldest writer, and they have 200 to 310 ms.
+That costs the debits some of their room: at 200 a second their p99 is 84 ms if they lock the account last and 0.8 s if first, and at 230 they fall behind.
 
 ## Wrong guesses
 
