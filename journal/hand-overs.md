@@ -24,3 +24,14 @@ Node and generator shared four cores of a busy virtual machine. Figures are µs 
 
 The node already spun. The client did not: lookouts took eight cores and 10,000 reads a second, since on four cores they had not helped the night.
 But there a wake-up delays one caller, and here it delays the whole queue.
+
+## `hot`
+
+It did 17,700 and 25,600 a second with the lookout, and 20,300 and 24,000 without, on the same four cores. So nothing shows. Its callers fill those cores, and then there is no lookout.
+To release the first-locked table first gave 21,700 against 23,200, and no batching for a call that has waited 20,400, in single runs. With all three forced it did 26,500.
+
+## What is in the way
+
+- **In a hand-over,** a profile with the lookout has 15% of all samples in `futex`, and 15% in the four sends. Go wakes an idle thread whenever the lookout readies the reader, and the reader its caller.
+- **Callers in many processes** gain nothing, since each sees too few hand-overs. The owner would have to tell the next waiter to poll. That was not built.
+- **`hot` locks its hottest table first,** and so holds those keys for two round trips. An earlier trial got 1.5 to 1.8 times the rate by locking that table last, which only the application can do.
