@@ -47,6 +47,45 @@ I had guessed that recovering from its panics would do. Among 600 random damages
 So a file that an earlier process has left is first walked once, to see that it is a tree and that no free page is in use. After that, 30,000 damages gave no hang and no wrong lock.
 bbolt never gives pages back either. The file is copied when under a quarter of it is in use.
 
-## What was not tested here
+## What it costs
 
-Killing a process leaves its page cache. So on one machine only the simulator shows a missing sync. `lab/sim/testdata/log-without-fsync` takes the sync out of the real binary, for machines that can lose power.
+`go test ./clustertest -run XXX -bench Prepared -benchtime 1x` has three nodes and a client. All figures here are from three cores and one virtual disk of a busy machine, one or two runs each.
+**They do not show whether 10,000 payments a second have a p99 of three commits.** Those cores were three quarters busy at 1,000.
+
+| in ms | `Prepare` p50, p99 | a commit p50, p99 | bystanders' p50, p99 |
+| --- | --- | --- | --- |
+| 100 payments a second, before the log (0f1744c1) | 1.5, 9.3 | 1.0, 4.5 | 0.20, 2.2 |
+| with it | 3.7, 20 | 0.96, 5.9 | 0.25, 6.2 |
+| 1,000, before | 2.0, 30 | 1.2, 8.7 | 0.24, 6.2 |
+| with it | 14, 89 and 11, 69 | 1.9, 14 and 1.3, 11 | 1.2, 17 and 0.85, 10 |
+| with it, and one node's log hangs | 9.0, 44 | 1.2, 7.4 | 0.75, 6.7 |
+
+At 1,000 a second, 37% of the nodes' CPU was in commits, and 15% in `fdatasync` itself. Bystanders wait for no disk, as `TestDisksThatHangHoldUpOnlyPreparedTransactions` shows, but there they waited for a core.
+
+| 8M scattered keys | mirrored | prepared | attached after a power cut |
+| --- | --- | --- | --- |
+| 1,000 a call | 766,000 a second | 342,000 | 10.6 s |
+| 10,000 a call | 521,000 | 445,000 | 10.8 s |
+
+So calls of 1,000 keys miss half the mirrored rate, since each waits for the slower of two commits. Each disk had 67 to 84 MB, and under 0.1 MB a second after the release.
+The time until it is attached has the start, a replay of every change on one core, and then an image for the standby and one for the new log.
+
+| change | alone |
+| --- | --- |
+| `Prepare` asks the home first and last, so it waited for three commits in turn. Now the first answer does not wait for the disk, and the last has nothing new to write. | At 200 a second the p50 fell from 6.3 and 7.9 ms to 3.0 and 4.0. |
+| A change says that its keys are new, so a copy does not search for them. That was half of a replay. | The settlement was attached after 10.6 s, and not 13.4 to 14.7. Its rate stayed. |
+| The log's batch leaves before the standby's. | 317,000 and 333,000 keys a second, which is within the noise. |
+| The answers of one commit share a packet. | Not timed. A write for each was 9% of the nodes' CPU. |
+| Tried and left out: zeros written ahead, so that a commit allocates no blocks. | 0.56 to 0.64 ms a commit without, and 0.51 to 0.64 with. |
+
+The core has 300 more lines, and the rest of a node about 1,500, without tests. The trial had expected 800 in all.
+
+## What is left
+
+- Run those benchmarks on a quiet machine with 16 cores or more, beside 0f1744c1.
+- If `Prepare` is too slow there, try a store with one sync a commit. bbolt has two. `preparedlog.Store` has four methods.
+- A new log of a large settlement holds up the shard's other prepared transactions until it is whole. It could fill while the old one still answers.
+- A disk that is left out is not replaced by another node's, so that shard's log is on one disk until it is mended.
+- Seed 3000001316 once had a prepared transaction whose client's lease was shorter than its round trip. Its granted call was never trusted, and never returned. No log was waited for. It was not traced further, and no longer replays.
+
+Killing a process leaves its page cache, so on one machine only the simulator shows a missing sync. `rowlock-lab power-cut` is for [machines that really lose power](a-real-power-cut.md).
