@@ -10,12 +10,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"rowlock/internal/core/deadlock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/owner"
 )
 
 const (
-	// Under a small budget most transactions can coarsen. So after a night's worth of settlements, the log names one a second.
+	// Under a small budget most transactions can coarsen. So after a night's worth of settlements, the log names one a second for each cause.
 	loggedAtOnce = 64
 	// LogGapsEvery is how often LogGapWaits is worth a survey.
 	LogGapsEvery = 10 * time.Second
@@ -32,12 +33,16 @@ func (s *Server) noteCoarsening(c owner.Coarsening) {
 
 // logCoarsenings has a goroutine of its own, since a write to the log can block.
 func (s *Server) logCoarsenings() {
-	for lines := rate.NewLimiter(1, loggedAtOnce); ; {
+	var lines [held.NumCauses]*rate.Limiter
+	for cause := range lines {
+		lines[cause] = rate.NewLimiter(1, loggedAtOnce)
+	}
+	for {
 		select {
 		case <-s.closed:
 			return
 		case c := <-s.coarsenings:
-			if lines.Allow() {
+			if lines[c.Cause].Allow() {
 				s.config.Log.Info("coarsened a transaction's keys, because "+c.Cause.Explain(),
 					"txn", c.Txn.String(), "label", c.Label, "table", c.Table.String(), "cause", c.Cause.String(), "budget", c.Budget, "locked", c.Locked)
 			}
