@@ -25,7 +25,9 @@ Runs of 2 s in turn, on a virtual machine whose other cores were busy. The nodes
 | before, in a second sitting | 1,135, 1,196, 1,024 | 642, 664, 572 | 863, 967, 783 | 4.7, 6.4, 2.8 |
 | the caller leads (**kept**) | 996, 965, 1,062 | 597, 617, 639 | 787, 735, 811 | 6.0, 3.8, 10.6 |
 
-About 200 µs of the client's figure is the generator's own, which wakes the process twice. The p99 follows the machine's other load, and shows nothing.
+A lone caller in a closed loop gains most: `uniform --clients 1 --callers 1` took 143, 150 and 174 µs of the client's CPU, against 242, 254 and 252 at b8a2a260. Its median was 0.19 ms against 0.23.
+
+In the table, about 200 µs of the client's figure is the generator's own, which wakes the process twice. The p99 follows the machine's other load, and shows nothing.
 A process that is busy with other work has threads awake anyway, and gains less.
 
 ## The wrong guess
