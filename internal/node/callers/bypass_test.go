@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"rowlock/internal/notify"
+	"rowlock/lab/suite"
 )
 
 // A strictPeer speaks HTTP/2 frame by frame, and fails the test if the node sends more than a window allows.
@@ -312,5 +313,47 @@ func TestEveryPingIsAcknowledgedThoughTheStreamIsSilent(t *testing.T) {
 		for p.acks = 0; p.acks < pings; {
 			p.read()
 		}
+	}
+}
+
+// The detour runs on net/http's reader, where a panic would end the node. Each peer's cleanup checks that nothing stays charged.
+func TestRandomFramesLeaveNothingBehind(t *testing.T) {
+	suite.Long(t) // net/http keeps a connection for a second after an error
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p := newStrictPeer(t, firstWindow, func(w http.ResponseWriter, r *http.Request) {
+				if charge := ChargeOf(r.Context()); charge.Bypass() != nil {
+					echo(w, r)
+				} else {
+					beginSurge(charge)
+				}
+			})
+			for p.open(1, "/surge"); !p.ended[1]; {
+				p.read()
+			}
+			dice, latest := rand.New(rand.NewPCG(seed, 0)), uint32(1)
+			for range 40 {
+				stream, payload := []uint32{0, latest, latest, 1 + 2*dice.Uint32N(latest/2+1)}[dice.IntN(4)], make([]byte, []int{0, 1, 4, 6, 8, 3000}[dice.IntN(6)])
+				for i := range payload {
+					payload[i] = byte(dice.IntN(5))
+				}
+				switch n := dice.IntN(20); {
+				case n < 6:
+					latest += 2
+					p.block.Reset()
+					for _, f := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", []string{"/stream", "/begin"}[n%2]}, {"content-type", "application/grpc"}} {
+						p.must(p.fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1]}))
+					}
+					_ = p.WriteHeaders(http2.HeadersFrameParam{StreamID: latest, BlockFragment: p.block.Bytes(), EndHeaders: true})
+				case n < 17:
+					_ = p.WriteRawFrame(http2.FrameData, http2.Flags(dice.IntN(16))&http2.Flags(dice.IntN(16)), max(stream, 1), payload)
+				default:
+					_ = p.WriteRawFrame(http2.FrameType(dice.IntN(11)), http2.Flags(dice.IntN(256)), stream, payload)
+				}
+			}
+			_ = p.socket.SetDeadline(time.Now().Add(5 * time.Millisecond))
+			_, _ = io.Copy(io.Discard, p.socket)
+		})
 	}
 }

@@ -14,13 +14,19 @@ import (
 	"rowlock/internal/clock"
 )
 
+// beginSurge has every further Begin of the request's caller turned away.
+func beginSurge(request *Charge) {
+	l := &request.account.caller.line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.surgeEnds, l.waiting = clock.Now().Add(time.Minute), make([]chan error, 1)
+}
+
 // Each request adds a header to the connection's table, and uses that of the request before.
 func TestRequestsKeepTheirHeadersAmongBeginsThatAreTurnedAway(t *testing.T) {
 	p := newStrictPeer(t, firstWindow, func(w http.ResponseWriter, r *http.Request) {
-		if l := &ChargeOf(r.Context()).account.caller.line; r.URL.Path == "/surge" {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			l.surgeEnds, l.waiting = clock.Now().Add(time.Minute), make([]chan error, 1)
+		if r.URL.Path == "/surge" {
+			beginSurge(ChargeOf(r.Context()))
 		}
 		fmt.Fprint(w, r.URL.Path, r.Header.Values("Number"), ChargeOf(r.Context()).Bypass() != nil)
 	})
