@@ -100,6 +100,7 @@ After we stopped the generator for 20 ms, the slowest transaction took 39, 30 an
 
 - **The node is within a third of the echo.** It reads and writes 1.5 packets for a transaction, and the kernel has 70% of its time. Only fewer packets would help.
 - **The client's profile is flat.** No function has 4%. With 200 clients in a process every structure is cold when it is needed, and its sends alone cost what the whole client in C does.
-  Letting two callers share a write gave 95 and 85 µs against 87 and 97. One reader for all the clients of a process was not built: only benchmarks have hundreds in one.
+  Letting two callers share a write gave 95 and 85 µs against 87 and 97. [One reader for all the clients of a process](figures/one-reader-for-a-process.patch), for e8b0ad81, gave 90, 97 and 103 against 105, 116 and 110.
+  It was not kept: one client's long turn would hold up the others, and only benchmarks have hundreds in a process.
 - **Between machines every request is still a packet,** since a client has a connection for each owner, and a payment of `ledger` uses four. Only one connection for all owners would let them share. That was not built.
 - **200 real processes do not fit 32 cores** at 40,000 a second. Each wakes five times for a transaction, and took 550 to 580 µs, before callers led.
