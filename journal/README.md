@@ -115,6 +115,7 @@ These entries were written for the present core.
 | [the-peak-day](the-peak-day.md) | the peak day as a recorded workload, who counts as live, and what its first runs showed |
 | [slow-machines](slow-machines.md) | why the peak day had late transactions; a node that falls behind loses its shards |
 | [sick-nodes](sick-nodes.md) | the coordinators probe every node, and one that answers much later than its peers gives up its duties |
+| [the-others-worst-second](the-others-worst-second.md) | what slows those who need no lost shard, and why three times their calm p99 is not reached |
 | [ending-through-the-record](ending-through-the-record.md) | how a victim's keys go while its standby is silent |
 | [pauses-at-a-change-of-owners](pauses-at-a-change-of-owners.md) | how far rules 17.2, 17.9 and 27.2 must give way |
 | [full-standbys](full-standbys.md) | what a standby with no room keeps, and why it must not wait |

@@ -39,4 +39,4 @@ In a dump of such a run, 149,000 goroutines stood in the drill's recorder, which
 Six more runs were made soon after 8b3523fc, while the host stole 0.10 to 0.18 cores. Four passed, with pauses of 0.18 to 1.43 s.
 One was stopped at 4 GB after 30 s, so a quiet host is not enough. One was stopped after 70 s at 1.2 GB, and may only have been checking its history.
 
-**Since then** [the pile is at most 10,000 calls, or 0.6 s of work](../jams.md), so the refusals that follow it are over that much sooner. The drill was not run again.
+**Since then** [the pile is at most 10,000 calls, or 0.6 s of work](../jams.md), so the refusals that follow it are over that much sooner. The drill then [passed 17 runs of 18](../the-others-worst-second.md#the-rolling-restart).

@@ -1,0 +1,58 @@
+# The others' worst second after a failover
+
+- **Problem.** Those who need no lost shard have one second with 7 to 10 times their calm p99. The goal is 3.
+- **Options.** A gentler replay; less garbage collection in the client's process; a tick in slices; counting a shard as away as soon as its link breaks.
+- **Choice.** None yet. The first two did not help, and the last two have not been timed.
+- **Deciding number.** There are three causes, and each by itself makes about as many transactions slow as the p99 allows.
+- **Status.** **The goal is missed.** All runs are model-run.
+
+*The code of what lost.* [A patch](figures/the-others-worst-second.patch) on fb7f7642 has the trace, which `SLOW=2500` turns on, and the variants: `TOL`, `TOLX`, `MOST`, `SLICE` and `AWAY` in the environment.
+
+## Where the second goes
+
+Each run had 16 cores of a machine whose host stole up to 1.6 cores. A kill and a pause ran side by side, at 711bc0be or just after:
+
+    rowlock bench rough-night --duration 4s --warmup 1s --fault-at 2s --stall 1900ms --rows 2000000,800000 --fault kill
+
+About 15,000 transactions a second need no lost shard, so 150 slow ones set the p99. The trace counts those over 2.5 ms, in each 50 ms.
+
+| after the fault | slow | they took | why |
+| --- | --- | --- | --- |
+| 0 to 0.1 s | 20 to 80 | 40 to 65 ms, all queued | They wait for holders that wait for the lost shard. Those yield only once it counts as away, after 0.1 s. |
+| 0.1 to 0.15 s | 50 to 160 | 4 to 12 ms, mostly not queued | The shard counts as away. Probably the one tick that steps its 2,500 calls, but that was not shown. |
+| 0.2 to 0.3 s | 400 to 900 | 5 to 22 ms | The pile brings on a collection in the client's process, which marks 40 MB of heap and 38 MB of stacks. |
+| the replay | 20 to 450 | 3 to 5 ms | The heirs and the client carry up to twice their load. |
+
+A parked transaction has a stack of 16 KB and 7.8 KB of heap. Of the 5.7 KB of stack in use, 1.6 are the client's frames, and half of the heap is the client's. So a smaller client would save under half of that collection.
+
+## What was tried
+
+These are the worst second's p99 in ms, in six runs each. The calm p99 was 1.1 to 3.5.
+
+| | a kill | a pause |
+| --- | --- | --- |
+| as it is | 12, 19, 26, 28, 37, 54 | 12, 15, 18, 20, 24, 221 |
+| a replay at 1.5 times at most, which tolerates 1.5 times the usual queue and 0.3 ms | 12, 12, 17, 17, 24, 34 | 14, 17, 17, 19, 19, 22 |
+| `GOGC=1000` everywhere, to see the floor | 4.7, 16, 25, 39, 52, 451 | 6.1, 6.2, 9.0, 29, 54, and one with failures |
+
+The gentler replay leaves the collection as it is, and the pile lasts longer. Without a collection the slow ones come in the replay instead. The first touch of fresh memory is a suspect there.
+
+## Next
+
+1. Time the patch's `SLICE=1` and `AWAY=0`, each alone. The second would need a rule that spares planned moves, such as going by a refused dial.
+2. Time `--processes 8 --clients 1`, where each process has an eighth of the pile. That shows how much of the second is the service's.
+
+## The rolling restart
+
+`rowlock-lab chaos rolling`, unchanged, passed 17 runs of 18 on eight cores, with three at once on one machine. They ran in six batches: nine runs passed after the batch with the failure, so **ten in a row is not shown.**
+The failure refused 703 of 966,000 transactions as overload. No change was made for it: the likely gain since the 4 of 6 is the bound on a client's pile.
+
+On four cores the drill fills the machine at half the rate. A transaction then costs the client about twice as much once a pile has formed, with no one function to blame. At 24,000 a second there:
+
+| | runs without a failure |
+| --- | --- |
+| as it is | 3 of 4 |
+| a window of at least 1,024 calls | 1 of 4 |
+| one driver only | 2 of 4 |
+
+An eighth of the nodes' CPU there is the Go runtime's monitor thread, which each blocking wait for packets wakes.
