@@ -85,4 +85,26 @@ The first test of TPC-C without locks waited for new orders, and stalled: a lost
 | beside the UPDATE, of 89 and 110 s | 100, 100 | 9.1, 11.8 ms | 240, 193 ms | 17%, 17% | 2.7%, 2.8% |
 
 The rate holds, and the goal of twice the calm p99 is missed. In the second run every transfer of over 200 ms began within the same three seconds, late in the UPDATE's time, probably while its commit was sent to the store in one message.
-rowlock's share did not rise, so we take the cause to be the two cores and the example's store. It has not been run on more cores, nor beside MariaDB.
+rowlock's share did not rise, so we took the cause to be the two cores and the example's store.
+
+### Where that time goes
+
+The benchmark now times each part of a transfer, and runs the same load on MariaDB 10.11 under READ COMMITTED, with a sync at each commit. All these runs were on two cores of a busy machine, with a shared disk.
+From the third row on, a forgotten idle cluster ran there too. Calm p99s ranged from 13 to 87 ms, so they settle no ratio. Times are in milliseconds.
+
+| the store's large commit | calm p99 | beside the UPDATE: p99 | slowest | mean of the slowest 1% | of that in rowlock | share of those after the UPDATE had returned |
+| --- | --- | --- | --- | --- | --- | --- |
+| one message, one batch | 13 | 86 | 499 | 221 | 3.6 | 100% |
+| one message, adopted as a file | 21 | 97 | 510 | 257 | 2.7 | 100% |
+| one message, one batch, in turn with the next row | 44, 18 | 131, 87 | 258, 189 | 166, 107 | 19, 17 | 94%, 30% |
+| **in parts of 4,096, into a file** | 66, 60, 87 | 93, 95, 106 | 157, 144, 173 | 107, 107, 120 | 20, 15, 21 | 4%, 46%, 35% |
+| MariaDB | 26, 7.8, 9.4 | 82, 25, 14 | 101, 39, 26 | 91, 31, 17 | | |
+
+A fourth run with one batch had not ended after 300 s, and was stopped. We do not know why.
+
+- **rowlock is not where the time goes.** It takes 14 to 24% of a mean transfer, calm or not, and 4 to 5% of the settlement: 3.2 to 4.8 s of 76 to 100. MariaDB's UPDATE takes 9 to 11 s, and its median transfer 2.7 to 3.5 ms against 8.5 to 11.7.
+- **The worst stalls came during the commit.** We guessed that Pebble's pipeline held everyone behind one batch, and gave it a file instead. Alone that gained nothing: see "Give a large commit to Pebble as a file".
+- **One run lost the settlement's locks.** Its front end was silent for 6.4 s while it built the commit, and one collection's marking took 6.3 s. We take it that the collector waited for copies of a slice of three million entries, which Go cannot interrupt. So the commit now goes in parts, and no process has such a slice. The slowest transfers no longer gather there.
+- **The goal of twice the calm p99 is not shown.** What is left is spread over the whole UPDATE, and looks like eight processes on two cores.
+
+Next, run `go test -C examples/sql -tags gms_pure_go -run '^$' -bench Settlement -benchtime 1x -v .` on a quiet machine with eight cores or more, and with `mariadbd` on the path.
