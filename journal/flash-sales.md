@@ -116,3 +116,13 @@ Now, if the part of the heap that has pointers has grown by 4 MiB since the last
 
 With 5,000 buyers a second for five items, on two cores, a node collected twice where it had five times. Its peak RSS was 93 MiB, against 71. The p99 on that busy machine was 6 to 28 ms either way.
 A first version wanted growth by 8 MiB, half of the allowance, and never applied: Go begins a collection well before the allowance is used.
+
+On a quiet machine of 32 cores, in three alternating runs of 3 s, the bystanders' p99 was as follows, in ms. It is about 1.1 when calm.
+
+| | before | now | and no collection in the generator | nor in the nodes |
+| --- | --- | --- | --- | --- |
+| `sale` | 9.8, 6.5, 6.2 | 5.2, 9.5, 6.0 | 5.6, 3.9, 8.1 | 7.6, 4.4, 6.2 |
+| `merchants --fees 4000` | 5.6, 3.6, 4.1 | 3.1, 3.4, 2.8 | 2.4, 4.5, 2.2 | |
+
+So the rule helps beside an overloaded merchant, and costs 25 to 55 MiB. **In the sale it does not show, and to blame the collectors was a wrong guess:** with none at all the p99 is still four to seven times the calm one.
+What remains is presumably the owner's one reading thread during the rush. The next step is to see that in the breakdown of the slowest 1%, and then to decline doomed waits, which is still not built.

@@ -3,8 +3,8 @@
 - **Problem.** One hand-over of a hot key took 85 to 130 µs, where two packets take 8 to 27. The goal was 40, and 1.5 times the rate of `hot`.
 - **Options.** Give such a client a [lookout](spinning.md) though it has few cores or replies; let that lookout read by itself; send the hot key's release first; let a call that has waited skip the client's batching.
 - **Choice.** The first, from 4,000 hand-overs a second.
-- **Deciding number.** On four cores a hand-over takes 0.45 to 0.6 of the time.
-- **Status.** It stands. **The goal for `hot` is missed.**
+- **Deciding number.** A hand-over takes 0.45 to 0.6 of the time on four cores, and 0.8 on 32.
+- **Status.** It stands. **Both goals are missed:** the best hand-over took 46 µs, and `hot` has not moved.
 
 *The code of what lost.* [hand-overs.patch](figures/hand-overs.patch) has the switches. All measurements were model-run.
 
@@ -29,6 +29,22 @@ But there a wake-up delays one caller, and here it delays the whole queue.
 
 It did 17,700 and 25,600 a second with the lookout, and 20,300 and 24,000 without, on the same four cores. So nothing shows. Its callers fill those cores, and then there is no lookout.
 To release the first-locked table first gave 21,700 against 23,200, and no batching for a call that has waited 20,400, in single runs. With all three forced it did 26,500.
+
+## On a quiet machine of 32 cores
+
+Three alternating runs of 1 to 1.5 s, after a warm-up of 1 s. *Pinned* is one node on four cores, and the generator on four others.
+
+| | without the rule | with it | and the lookout reads by itself |
+| --- | --- | --- | --- |
+| a hand-over with four nodes, µs | 191, 161, 130 | 135, 124, 126 | 134, 141, 125 |
+| pinned | 156, 164, 172 | 104, 93, 94 | 106, 108, 103 |
+| `hot`, thousands a second | 28.8, 29.0, 31.3 | 30.3, 29.5, 31.0 | 16.0, 17.0, 20.0 |
+| pinned | 22.1, 22.6, 24.4 | 25.5, 24.7, 22.4 | |
+
+With the first-locked table released first, `hot` did 31.3, 31.0 and 33.2. Without batching for calls that have waited, it did 31.4, 29.9 and 27.2.
+
+**A hand-over took twice as long there as on four shared cores, which is not traced.** That is the next step: see whether node and lookout really spin for the whole of so short a run, and stamp each hop.
+The order of releases gained 3 to 7%, at the edge of the noise, and deserves longer runs.
 
 ## What is in the way
 

@@ -44,6 +44,21 @@ The first five rows are from a trial at b8a2a260. *Tight* is 64 callers that mak
 With too many debits, 400 a second, credits and reads had a p99 as long as the debits' backlog. So a phase now stands at most 100 ms of arrivals behind the oldest writer, and they have 200 to 310 ms.
 That costs the debits some of their room: at 200 a second their p99 is 84 ms if they lock the account last and 0.8 s if first, and at 230 they fall behind.
 
+## On real processes
+
+`rowlock bench account --duration 4s --no-day`, three times on a quiet machine of 32 cores. Each run has only about 400 debits and 200 reads. Figures are the p99 in ms.
+
+| `--fee-call` | credits | debits | reads |
+| --- | --- | --- | --- |
+| `after` | 31, 30, 31 | 38, 40, 41 | 38, 33, 37 |
+| `before` | 37, 36, 31 | **58, 50.2,** 37 | **51,** 40, 35 |
+| `by-class` | 29, 36, 38 | 39, **50.4, 51** | 37, 44, 48 |
+
+So four runs of nine missed 50 ms. Presumably real holds are longer than they are asked to be, which was not measured. To let writers join phases too would be the next thing to try, since credits have room.
+
+With the rule off and on, in turn, `hot` did 28,800 to 31,300 and 29,500 to 31,000 a second, and `deep` 15,700 to 16,400 and 15,200 to 16,000. The bystanders of `fee` had a p99 of 1.04 to 1.09 ms either way.
+The switch also turned off [a lookout for hand-overs](hand-overs.md), and the node's rarer collections.
+
 ## Wrong guesses
 
 - **That the short tests would show what the rule costs.** The version that first met the goal passed them. Five long tests of jams and piles failed: where one call in five shares, three sharers are soon in every queue, and their phases gain little and upset the order in which a pile drains.
