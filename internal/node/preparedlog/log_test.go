@@ -222,14 +222,13 @@ var damages = flag.Int("damages", 600, "how many TestDamageIsNeverBelieved tries
 // Damage to the latest of bbolt's two roots gives the commit before, which is an old copy with that copy's position.
 func TestDamageIsNeverBelieved(t *testing.T) {
 	r := newRig(t)
-	byPosition := map[uint64]string{0: "none"}
 	for txn := range uint64(60) {
 		r.send(true, enter(txn, strings.Repeat(fmt.Sprint(txn), 50)), unprepare(txn/3*2))
 		if txn%20 == 19 {
 			r.must(r.Commit())
-			byPosition[r.sent] = r.keys()
 		}
 	}
+	byPosition := map[uint64]string{0: "none", r.sent: r.keys()}
 	r.must(r.store.Close())
 	whole, err := os.ReadFile(r.path)
 	r.must(err)
@@ -257,6 +256,36 @@ func TestDamageIsNeverBelieved(t *testing.T) {
 	}
 	if noticed < *damages/6 {
 		t.Errorf("only %d were noticed, so the damage misses the data", noticed)
+	}
+}
+
+// bbolt would go back to its other root, which lacks the last commit. A log on one disk has no other to show that.
+func TestADamagedRootDoesNotUndoACommit(t *testing.T) {
+	r := newRig(t)
+	for txn, key := range []string{"a", "b"} {
+		r.send(true, enter(uint64(txn), key))
+		r.must(r.Commit())
+	}
+	r.must(r.store.Close())
+	whole, err := os.ReadFile(r.path)
+	r.must(err)
+	wantAllOrNothing := func(what string, damage func(file []byte)) {
+		t.Helper()
+		damaged := slices.Clone(whole)
+		damage(damaged)
+		r.must(os.WriteFile(r.path, damaged, 0o600))
+		if err := r.restart("cluster"); err == nil && r.keys() != "a b" {
+			t.Errorf("with %s, the log has only %q", what, r.keys())
+		}
+	}
+	const rootBytes = 80
+	page := os.Getpagesize()
+	for root := range 2 {
+		for at := range rootBytes {
+			wantAllOrNothing(fmt.Sprintf("a wrong bit in byte %d of root %d", at, root), func(file []byte) { file[root*page+at] ^= 1 })
+		}
+		wantAllOrNothing("a root of zeros", func(file []byte) { clear(file[root*page:][:page]) })
+		wantAllOrNothing("the same root twice", func(file []byte) { copy(file[root*page:][:page], file[(1-root)*page:]) })
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"os"
 
 	bolt "go.etcd.io/bbolt"
@@ -14,7 +15,7 @@ import (
 // These are the places in version 2 of its format.
 const (
 	countAt, overflowAt, flagsAt, pageHeader = 10, 12, 8, 16
-	freelistAt                               = pageHeader + 32 // in a root
+	freelistAt, commitAt, checksumAt         = pageHeader + 32, pageHeader + 48, pageHeader + 56 // in a root
 	elementBytes, bucketHeader               = 16, 16
 	branchPage, leafPage, freelistPage       = 0x01, 0x02, 0x10
 	holdsBucket                              = 0x01
@@ -30,7 +31,7 @@ type shape struct {
 	used     []bool // by page
 }
 
-// checkShape returns nil if no page has two uses, be that in the tree or in the list of free ones.
+// checkShape returns nil if both roots are sound, and no page has two uses, be that in the tree or in the list of free ones.
 func checkShape(tx *bolt.Tx) error {
 	file, err := os.Open(tx.DB().Path())
 	if err != nil {
@@ -39,12 +40,29 @@ func checkShape(tx *bolt.Tx) error {
 	defer file.Close()
 	s := shape{file: file, pageSize: uint64(tx.DB().Info().PageSize)}
 	s.used = make([]bool, uint64(tx.Size())/s.pageSize)
-	s.used[(tx.ID()+1)%2] = true
+	if err := s.checkEarlierRoot(uint64(tx.ID() - 1)); err != nil {
+		return err
+	}
 	root, err := s.read(uint64(tx.ID() % 2))
 	if err != nil {
 		return err
 	}
 	return errors.Join(s.walkFreelist(native.Uint64(root[freelistAt:])), s.walk(uint64(tx.Cursor().Bucket().Root())))
+}
+
+// checkEarlierRoot sees that the root which bbolt has passed over is that of the commit before. It passes over a damaged one too,
+// which may have been the later, and answered. A power cut does not tear a root, since that is within one sector.
+func (s *shape) checkEarlierRoot(commit uint64) error {
+	root, err := s.read(commit % 2)
+	if err != nil {
+		return err
+	}
+	sum := fnv.New64a()
+	sum.Write(root[pageHeader:checksumAt])
+	if sum.Sum64() != native.Uint64(root[checksumAt:]) || native.Uint64(root[commitAt:]) != commit {
+		return errors.New("a root is damaged, so the last commit may be missing")
+	}
+	return nil
 }
 
 func (s *shape) use(id uint64) {
