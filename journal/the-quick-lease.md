@@ -46,6 +46,26 @@
 - **That a link's quickest round trip shows a distant client.** A new link has only one, so a slow welcome sent its owner to the default lease for 10 s. A client now reports only the third late round trip in a row.
 - **That a client can remember whether its owner's lease is quick.** An idle one remembers the lease of its last call. So it did not dial the standby of its only owner, and found the shard after 348 ms, in two of six pauses of etcd's leader. It now goes by whether its trust has run out.
 
+## How quick it is
+
+[The manual](../docs/performance.md#under-the-quick-lease) has the runs that count. Two earlier sets on 32 cores, at 40,000 transactions a second, were less clean:
+
+- At d86a3ae8, with four nodes, a paused owner's shards were away for 74 to 97 ms in six runs. A killed leader of etcd took 72 to 83 ms, where the trial took 221 and 231. A paused one took 76 to 105 ms, or 348 twice, for the second wrong guess above.
+  With nine nodes, 11 of 12 runs took the default's times. Their logs were not kept, and the slow welcome is the likely cause.
+- At 369d5532 the machine's host stole up to 12 cores, and 20 of 30 runs were overloaded. Those fell back, and took 0.6 to 2 s. The other ten took 70 to 141 ms, four of them with nine nodes.
+
+Overload is no worse than under the default. `bench day --rate 60000` on four cores served 39,000, 44,000 and 49,000 a second under 80 ms, and 37,000, 41,000 and 46,000 under 0.5 s.
+With a kill as well, it served 28,000 to 35,000 against 25,000 to 30,000, but refused 51,000 to 54,000 transactions against 14,000 to 33,000. The cause of that difference was not traced.
+
+**A thousand clients miss the goal of 250 ms where CPU is short.** They ran in one process beside 12 nodes on four cores, at 1,500 a second. These are the slowest transactions after a kill, in single runs:
+
+| | as built | [each client dials its standbys ahead](figures/dial-standbys-ahead.patch) |
+| --- | --- | --- |
+| plain | 285 ms | 307 ms |
+| TLS | 778 and 1,020 ms | 522 ms |
+
+Dialling ahead saves the handshakes, and still misses the goal. It also doubles the connections, and one that died unnoticed while idle would be slower than none. So it was not kept.
+
 ## What it costs
 
 `rowlock bench day --rate 4000 --no-spin --no-client-spin` ran on four cores of a busy machine, with the two leases in turn.
