@@ -124,12 +124,17 @@ func (p *prober) giveUp(l *link, awake, now clock.Time) {
 // advance sends the link's next probe, or dials, if that is due.
 func (p *prober) advance(ctx context.Context, l *link, gap time.Duration, now clock.Time) {
 	switch conn := l.conn.Load(); {
+	case conn != nil && l.sent == l.dialled && l.awaited: // its first dial has been answered, which takes longer than a probe
+		l.awaited = false
 	case conn != nil && !l.awaited && now.Sub(l.sent) >= gap-health.QuickestGap/2:
 		l.answered.Store(0)
 		l.sent, l.awaited = clock.Now(), true
 		streams.Ping(conn)
 	case l.ended.Load() && !l.awaited && now.Sub(l.dialled) >= giveUpAfter && now.Sub(p.dialled) >= 0:
 		l.dialled, p.dialled = now, max(p.dialled, now.Add(-health.CalmGap)).Add(dialEvery)
+		if l.sent == 0 { // the node may stand still from the start. Later dials would count one outage again and again
+			l.sent, l.awaited = now, true
+		}
 		ctx, l.hangUp = context.WithCancel(ctx)
 		l.ended.Store(false)
 		p.running.Go(func() { p.listen(ctx, l) })
