@@ -347,7 +347,7 @@ func TestRandomFramesLeaveNothingBehind(t *testing.T) {
 					}
 					_ = p.WriteHeaders(http2.HeadersFrameParam{StreamID: latest, BlockFragment: p.block.Bytes(), EndHeaders: true})
 				case n < 17:
-					_ = p.WriteRawFrame(http2.FrameData, http2.Flags(dice.IntN(16))&http2.Flags(dice.IntN(16)), max(stream, 1), payload)
+					_ = p.WriteRawFrame(http2.FrameData, []http2.Flags{0, 0, endStreamFlag, paddedFlag}[dice.IntN(4)], max(stream, 1), payload)
 				default:
 					_ = p.WriteRawFrame(http2.FrameType(dice.IntN(11)), http2.Flags(dice.IntN(256)), stream, payload)
 				}
