@@ -159,20 +159,21 @@ func (g *group) inLeaf(l *leaf, key []byte) (at int, found bool) {
 	return at, found && l.isLive(at, g.leavesTo)
 }
 
-// find returns the call of a key that belongs in the leaf l.
-func (g *group) find(l *leaf, key []byte, hash uint64) (call uint64, found bool) {
-	if at, found := g.inLeaf(l, key); found {
-		return l.call(at), true
+// find returns the call of a key that belongs in the leaf l, and where in l the next key may be.
+func (g *group) find(l *leaf, key []byte, hash uint64) (call uint64, after int, found bool) {
+	at, found := g.inLeaf(l, key)
+	if found {
+		return l.call(at), at + 1, true
 	}
 	if !g.recent.mayHave(hash) {
-		return 0, false
+		return 0, at, false
 	}
 	for e := range entriesOf(g.inbox, g.inboxTo) {
 		if bytes.Equal(e.key, key) {
-			return e.call, true
+			return e.call, at, true
 		}
 	}
-	return 0, false
+	return 0, at, false
 }
 
 // delete takes out some ascending keys. It uses up the entries that it is given for them.

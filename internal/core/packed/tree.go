@@ -1,6 +1,7 @@
 package packed
 
 import (
+	"bytes"
 	"iter"
 	"math"
 	"slices"
@@ -75,12 +76,22 @@ func (t *Tree) toLeaves(space *[probes]probe, keys []keyspace.Key) []probe {
 // Find yields the positions of those of keys that t has, and their calls.
 func (t *Tree) Find(keys []keyspace.Key) iter.Seq2[int, uint64] {
 	return func(yield func(int, uint64) bool) {
-		for from := 0; from < len(keys) && len(t.groups) > 0; from += probes {
-			var space [probes]probe
-			var key [64]byte
+		var space [probes]probe
+		var key, own [64]byte
+		for from, next := 0, 0; from < len(keys) && len(t.groups) > 0; from = next {
+			next = from + probes
 			for _, p := range t.toLeaves(&space, keys[from:]) {
-				if call, found := p.group.find(p.leaf, keys[from+p.at].Append(key[:0]), p.hash); found && !yield(from+p.at, call) {
+				call, after, found := p.group.find(p.leaf, keys[from+p.at].Append(key[:0]), p.hash)
+				if found && !yield(from+p.at, call) {
 					return
+				}
+				// Keys that are neighbours here too, as those of an upgrade often are, need not go down the tree.
+				for l, isLast := p.leaf, from+p.at == next-1; isLast && found && next < len(keys) && after < int(l.n); after, next = after+1, next+1 {
+					if !l.isLive(after, p.group.leavesTo) || !bytes.Equal(l.appendKey(own[:0], after), keys[next].Append(key[:0])) {
+						break
+					} else if !yield(next, l.call(after)) {
+						return
+					}
 				}
 			}
 		}
