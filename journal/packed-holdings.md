@@ -123,7 +123,7 @@ Of 34,000 seeds, 16 broke a promise with packing and 14 without. All were late c
 - A coarsening that takes between a few and two thirds of a pack in a weaker mode looks at each key that it takes, in one step. One that takes more looks at each that it leaves. It was so with records too.
 - A coarsening that keeps gaps still sorts a sample of 32,768 keys. For a million keys that step takes 79 to 109 ms, and took 72 to 90.
 - Keys that ascend lose speed when they are upgraded, since each is now looked up where two runs were merged. A million that are taken shared and then exclusively need 1.3 s of the store's time, and needed 0.15 s. The longest step is 3 to 9 ms, and was under 2.
-- With `-rapid.checks=1200`, the model of `held` once found a weight that was one too low, after a call for a key in two modes that coarsened `NoKeyUpdate`. The same draws fail with packing turned off. It was not traced.
+- With `-rapid.checks=1200`, the model of `held` once found a weight that was one too low, after a call for a key in two modes that coarsened `NoKeyUpdate`. The same draws fail with packing turned off. [One such case](bugs/a-key-inside-a-range-weighed-twice.md) has since been traced and fixed.
 - An image keeps the groups that it has yet to read, uncharged, as it does records.
 - Each pack costs every call in its table a lookup. So a table's second holding is packed from twice the keys, its third from three times, and so on.
 

@@ -350,6 +350,7 @@ These are fixed.
 |  | [A move that failed after the freeze cost the shard its standby](a-move-that-failed-at-its-end-cost-the-standby.md) |
 |  | [An owner with a lossy link dropped its healthy standbys](an-owner-with-a-lossy-link-dropped-its-standbys.md) |
 |  | [A range that absorbed packed keys in slices miscounted its holding](a-slice-of-packed-keys-miscounted-later-records.md) |
+|  | [A key inside a range weighed twice in one call](a-key-inside-a-range-weighed-twice.md) |
 
 ## Fixed
 

@@ -132,3 +132,22 @@ func TestAReplacementOfVeryManyKeysKeepsTheWideGapsBesideLoneOnes(t *testing.T) 
 		}
 	}
 }
+
+func TestAKeyInsideARangeWeighsTheSameInFramesAsInOneRequest(t *testing.T) {
+	for _, staged := range []bool{false, true} {
+		r := newRig(plenty, Limits{Budget: 2})
+		b := r.Begin()
+		r.lock(b, keyspace.NoKeyUpdate, key(2), key(4), key(9))
+		r.lock(b, exclusive, key(5))
+		h, _ := r.begin(b, testTable)
+		r.ask.Floor = 2 // the exclusive call may yet fail
+		if keys := []keyspace.Key{key(0), key(1), key(5)}; staged {
+			r.Stage(h, &r.ask, keyspace.NoKeyUpdate, keys[:2])
+			r.Stage(h, &r.ask, keyspace.NoKeyUpdate, keys[2:])
+		} else {
+			r.ask.Claims = []Claim{{Mode: keyspace.NoKeyUpdate, Keys: keys}}
+		}
+		expect(t, r.finish(h), Fits)
+		must(t, r.plan.Coarsens && b.Weight() == 3+1+3, "staged %v, it weighs %d", staged, b.Weight())
+	}
+}

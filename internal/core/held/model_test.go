@@ -291,7 +291,8 @@ func (m *model) checkPlan(n naive, c *modelCall) naive {
 		isExclusive := func(i item) bool { return i.form == Keys && i.span.Lo == k && i.mode == exclusive }
 		isWeaker := func(i item) bool { return i.form == Keys && i.span.Lo == k && i.mode != exclusive }
 		mayFail := n.has(isExclusive) && !n.has(func(i item) bool { return isExclusive(i) && i.call < c.ask.Floor })
-		if p.cover.absorbs(shared, only(k)) && after.has(isExclusive) && (n.has(isWeaker) || mayFail && slices.ContainsFunc(c.asked, isWeaker)) {
+		inRange := n.has(func(i item) bool { return i.form == Coarsened && i.span.Contains(k) })
+		if p.cover.absorbs(shared, only(k)) && after.has(isExclusive) && (n.has(isWeaker) || mayFail && !inRange && slices.ContainsFunc(c.asked, isWeaker)) {
 			weight++
 		}
 	}

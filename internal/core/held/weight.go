@@ -15,13 +15,16 @@ func (s *Store) absorbedBesideExclusive(h *Holding, a *Ask, p *Plan) (n int64) {
 	if len(p.cover) == 0 || p.cover[0].mode == x {
 		return 0
 	}
+	weighsAlready := func(k keyspace.Key) bool { // as any key does that is named inside a coarsened range
+		return slices.ContainsFunc(h.coarse, func(r *record) bool { return r.span.Contains(k) })
+	}
 	var all []firsts
 	count := func(keys *keyList, of *record, mayFail bool) {
 		s.keys = slices.DeleteFunc(keys.appendTo(s.keys[:0]), func(k keyspace.Key) bool { return !p.cover.absorbs(p.cover[0].mode, only(k)) })
 		all = h.findFirsts(all, s.keys, everyRecord)
 		for i, f := range all {
 			hasWeaker := slices.ContainsFunc(f[:], func(o mention) bool { return o.record != nil && o.mode != x })
-			if f[x.Index()].record == of && (hasWeaker || mayFail && a.namesBelow(x, s.keys[i])) {
+			if f[x.Index()].record == of && (hasWeaker || mayFail && a.namesBelow(x, s.keys[i]) && !weighsAlready(s.keys[i])) {
 				n++
 			}
 		}
