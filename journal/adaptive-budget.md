@@ -4,7 +4,7 @@
 - **Options.** Keep 10,000; a fixed 16M; 16M that falls to 10,000 for a run of integers and when memory is short.
 - **Choice.** The last, for a table or a cluster that asks. It is to be the default of new clusters once it meets the goals for bystanders and for steps.
 - **Deciding number.** Beside 8M and 3M scattered rows, bystanders' p99 is 4.1 ms. With 10,000 they wait for the settlement to end.
-- **Status.** It stands, and is off by default. That p99 is 2.6 to 3.4 times the calm one, against a goal of 2, and some steps take over 5 ms. `adaptiveByDefault` in `internal/cluster/record` turns it on.
+- **Status.** It stands, and is off by default. That p99 is 1.5 to 4.6 times the calm one, against a goal of 2, and some steps take over 5 ms. `adaptiveByDefault` in `internal/cluster/record` turns it on.
 
 *The code of what lost.* Both other options are `--budget`. The attempts on bystanders' p99 are [a patch](figures/bystanders-beside-packing.patch).
 This builds on [packed holdings](packed-holdings.md). All checks here were model-run.
@@ -62,6 +62,7 @@ These are from `BenchmarkLongestSteps` in `internal/core/held`, with 2M keys hel
 | that of 500,000 upgrades | 620, 1,100 to 3,000 | the same | The slower run used 430 ms of CPU. It is [still open](bugs/some-steps-still-grow-with-one-transaction.md). |
 
 The first column was timed beside other tests, and may be up to twice too high. Without the second lookup, one client locks 8M mirrored keys at 645,000 a second if they have 16 bytes, and at 548,000 if they have 36. An earlier host gave 474,000 and 279,000.
+A million ascending keys that are taken shared and then exclusively need 0.52 s of the store's time, and needed 0.97 before a search followed its leaf from one key to the next. As records they need 0.15 s.
 
 ## Where bystanders' time goes
 
@@ -85,11 +86,27 @@ Each suspect was tried alone, twice, with a third of the rows for 10 s. The calm
 At full size, another thread for the replay gave 5.5 and 6.8 ms for the longer keys, against 5.0 and 5.7. So none was kept.
 
 The runs fall into two kinds, whatever was changed. In one the nodes use 3.7 to 4.0 cores, and the median is 0.33 ms. In the other they use 3.1 to 3.6, the median is 0.6 to 0.9 ms, and the generator is twice as late before it has sent anything.
-With cores that never halt, only the first kind appears, and the goal is met. So what stands in the way is the time to wake a halted virtual core, which is paid whenever [spinning](spinning.md) has backed off.
+With cores that never halt, only the first kind appears. That pointed to wake-ups, whenever [spinning](spinning.md) has backed off.
+
+Since 996c1973 spinning no longer backs off while cores are idle. These runs are of 1dc6d2d4, at full size but for the last, on a host that stole up to 0.2 cores. Times are in ms.
+
+| keys | p50, and calm | p99, and calm | ratio | worst second's p99 | p99 of the generator's lateness | of a request inside the owner |
+| --- | --- | --- | --- | --- | --- | --- |
+| integers | 0.30, 0.26 | 2.4, 1.6 | 1.5 | 3.7 | 0.40 | 0.19 |
+| integers | 0.36, 0.25 | 3.2, 1.0 | 3.0 | 8.3 | 0.59 | 0.29 |
+| 16 bytes | 0.50, 0.26 | 5.7, 1.2 | 4.6 | 22.7 | 1.03 | 0.48 |
+| 36 bytes | 0.77, 0.30 | 7.3, 2.3 | 3.2 | 12.9 | 1.26 | 0.38 |
+| 16 bytes, with the settlements in a process of their own | 0.47, 0.25 | 4.0, 0.94 | 4.2 | 5.8 | 0.97, and 0.27 when calm | 0.24 |
+
+So the median is better, and the goal is still missed, twice for the worst second too. The slowest 1% spend 84 to 93% of their time under way, and at most 3% in a queue. About half of them had their longest call in the table of the larger settlement, against a third of the others.
+
+**What stands in the way** is not found. The last row says that it is not the settlement's client, and not only the owner. There the bystanders' process did nothing new, and still began its transactions almost four times as late, while its slowest calls were spread over the tables as the quick ones were.
+So part of the tail comes from sharing a machine with the rebuilds and the collectors, through its scheduler or its host. Next, run the generator on a machine of its own, and trace the scheduler on the nodes' (`perf sched`). The rest is the owner's step of 0.5 to 0.8 ms, which only packing in slices shortens.
 
 ## Wrong guesses
 
 - That the standby's replay, the collector or page faults made the tail. See above.
+- That spinning which backs off was the whole cause. It explained the median.
 - That calls of 250 keys had shown what shorter steps gain. So few are hashed and not kept as a run, which doubles their work.
 - That a replacement which straddles should simply be given up. If the weaker keys are `NoKeyUpdate`, to coarsen both modes is quick, and worked under 10,000. The naive model found that.
 

@@ -32,7 +32,7 @@ type Settings struct {
 	Budget     int    `json:"budget,omitempty"`
 	ExactLimit int    `json:"exact_limit,omitempty"`
 	Policy     string `json:"policy,omitempty"`
-	// Adaptive asks for an adaptive budget, unless Budget is set too. Bystanders of a scattered settlement then have a p99 of 4 to 6 ms, where
+	// Adaptive asks for an adaptive budget, unless Budget is set too. Bystanders of a scattered settlement then have a p99 of 2 to 7 ms, where
 	// they would wait for its end. It is off by default because that is about three times their calm p99, and some steps take over 5 ms.
 	// Turn it on for a table whose large transactions lie among other rows, as in a secondary index (journal/adaptive-budget.md).
 	Adaptive bool `json:"adaptive,omitempty"`
