@@ -58,3 +58,8 @@ In 7 of the 18 runs on the quiet machine the p99 was back within a second. In th
 - **Single requests lose their first two seconds.** A surge is noticed only after one, so that a burst is not refused. Until then the node takes in thousands of `Begin`s at full price, and `net/http` slows down with that many streams. From the third second on, the rate is about the peak.
 - **200 streams have their credit before the surge begins,** and get it again whenever their process stalls, since nothing is late then. Each time, the node needs two or three seconds to work that off. The cure is a window that the node states, which the libraries would have to learn.
 - **With `--insist` on a stream, the node sees no refusal at all.** The caller's own process refuses and retries, which starves the goroutines that carry its stream. The node's core was then up to a tenth idle.
+
+## One report that is not explained
+
+One run with `--insist` and 200 streams, before the line of marks, printed "exclusion was broken" 3,345 times. It also had 22,123 aborts, many of them for leases that had run out.
+The benchmark's caller does not follow `trust_ms`, so it counts a conflict whenever a lost lock goes to another. That is the likely cause, but it was not shown. It did not come again.

@@ -226,3 +226,8 @@ Sweeps on the way there found five bugs that are fixed: [a rising limit](a-risin
 [an unanswered `Prepare` that came back](../marks.md), and a victim's timer that outlived its lock table. Seed 700304407 above was the first of them.
 
 With `-rapid.checks=1200`, the model of `held` [once found a weight that was one too low](../packed-holdings.md), with or without packing. That is not traced, and has no marked test.
+
+## At 4e686c10
+
+That is with the quick lease and phases. Of 20,000 seeds from 830,000,000, three had a late cycle.
+In 830018999 a call on a sharded table was withdrawn although its grant had come, while the count of its keys was still out. It held nothing afterwards. That is not fixed.
