@@ -38,8 +38,8 @@
 - **A standby that is silent, or has shed a branch, is not promoted early.** The owner may be alive, and have the only whole copy.
 - **A lapse is not a cut.** Readiness, the public API's `cut_off` and a stopping node's hand-over all went by whether any lease was left. They now wait as long as under the default.
 - **Many owners share the default's bound** of one request in 0.3 ms at a coordinator. So 200 owners ask every 60 ms, for 113 ms.
-- **An owner takes 6 ms off its lease, and not 2%.** The first version to land had missed that. [The clock's correction](slewed-clocks.md) can be off by 3 ms at the owner and at a coordinator. 2% of 300 ms covered that, and 2% of 80 ms is 1.6 ms.
-  No simulation could show it, since their clocks only drift. It was found by reading the clock's comments.
+- **An owner takes 9 ms off its lease, and not 2%.** The first version to land had missed that. [The clock's correction](slewed-clocks.md) can be off by 3 ms at a coordinator, at the owner and at a client. 2% of the default covers that, and 2% of 80 ms is 1.6 ms.
+  No simulation could show it, since their clocks only drift. It was found by reading the clock's comments. The first fix took off 6 ms, and a second reader noticed the client's clock.
 
 ## Wrong guesses
 

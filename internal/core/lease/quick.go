@@ -28,8 +28,8 @@ import (
 //     for up to 3 s, and nodes need not learn of a change in any order.
 //   - An owner counts the length in each reply, and not the length that it asked for. So rule 4 shortens both sides of a promise alike,
 //     and it shortens none that was made earlier.
-//   - An owner's lease ends before the promises do. 2% of a quick lease is less than two clocks can be misread by,
-//     so the owner takes off leastMargin instead.
+//   - An owner's lease ends before the promises do. 2% of a quick lease is less than the clocks of a coordinator, the owner and a client
+//     can be misread by, so the owner takes off leastMargin instead.
 //   - A coordinator that has forgotten its promises waits for Max. So does every coordinator of a restarted or restored cluster,
 //     whichever setting its folder or its backup had.
 //   - A promotion is a new epoch with a first lease, like any failover. The suspect may be alive and may never hear of that,

@@ -129,12 +129,12 @@ func TestASuspectThatReturnsKeepsToItsQuickLease(t *testing.T) {
 	}
 }
 
-func TestEveryLeaseAllowsForTwoMisreadClocks(t *testing.T) {
+func TestEveryLeaseAllowsForThreeMisreadClocks(t *testing.T) {
 	for _, setting := range []time.Duration{Min, 200 * ms, QuickBelow, Default} {
 		b := newBench()
 		b.Follow(List{"g", 1}, nil, setting)
 		b.run(time.Second, "a", "b", "c")
-		if margin := b.grantors["a"].shards[0].until.Sub(b.Until()); margin < 2*clock.MostError {
+		if margin := b.grantors["a"].shards[0].until.Sub(b.Until()); margin < 3*clock.MostError {
 			t.Errorf("a lease of %v ends only %v before its promises", setting, margin)
 		}
 	}
