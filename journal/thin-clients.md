@@ -34,6 +34,29 @@ Three runs each in turn, after 3 s of warm-up. The new version is 996c1973 but f
 The last row is a loss. Before the poller yielded it was 85. We take it that spinners now keep more of their cores, since four whole cores are 100 µs.
 The episodes of 145 and 204 ms had slow calls and little lateness, and **were not traced.** The new version had none in these runs, which is too few to say that they have gone.
 
+A second sitting had all of this round's other work too, and a busier host.
+
+| | b8a2a260 | now |
+| --- | --- | --- |
+| 200 clients: p99, ms | 6.3, 6.4, 6.7 | 4.2, 3.7, 2.3 |
+| the cores that the host took meanwhile | 0.6, 1.1, 0.1 | 3.8, 1.8, 0.1 |
+| 100,000 a second, 10 s: p99, ms | 2.8, 28, 4.4 | 18, 21, 4.4 |
+| the night with four clients: p99, ms | 1.47, 1.71, 1.29 | 1.47, 1.42, 1.16 |
+| `hot`, thousands a second | 30, 28, 29 | 25, 25, 30 |
+
+So the goal for 200 clients holds only on a quiet host, and nothing shows a gain at 100,000 a second. `hot` was slower in the two turns in which the host was busiest. We do not know whether spinners that no longer rest are why.
+
+**One process cannot carry `ledger` at its full rate.** These are three runs of 5 s with four clients and four nodes, and settlements of 1.7M rows. No conflict was seen. The failures were not traced.
+
+| | p50, ms | p99, ms | CPU of nodes + generator, µs |
+| --- | --- | --- | --- |
+| with settlements | 179, 12, 16 | 14, 5 and 9% failed | 54 + 176 |
+| calm | 4.0, 3.6, 3.1 | over 1% failed, 227, 146 | 38 + 184 |
+| the echo | 3.5, 3.2, 3.1 | 12, 14, 16 | 49 + 156 |
+| no service | | 2.3, 2.7, 2.1 | 30 |
+
+The echo has the same median, so the client's process is the limit. It uses 16 to 18 cores.
+
 ## Where the time went
 
 | for a transaction, at b8a2a260 | | floor | where |
