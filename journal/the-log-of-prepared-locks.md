@@ -86,6 +86,5 @@ The core has 300 more lines, and the rest of a node about 1,500, without tests. 
 - If `Prepare` is too slow there, try a store with one sync a commit. bbolt has two. `preparedlog.Store` has four methods.
 - A new log of a large settlement holds up the shard's other prepared transactions until it is whole. It could fill while the old one still answers.
 - A disk that is left out is not replaced by another node's, so that shard's log is on one disk until it is mended.
-- Seed 3000001316 once had a prepared transaction whose client's lease was shorter than its round trip. Its granted call was never trusted, and never returned. No log was waited for. It was not traced further, and no longer replays.
 
 Killing a process leaves its page cache, so on one machine only the simulator shows a missing sync. `rowlock-lab power-cut` is for [machines that really lose power](a-real-power-cut.md).

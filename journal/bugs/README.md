@@ -356,6 +356,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A prepared transaction's call never returned over a very slow route](a-far-prepared-call-never-returned.md) |
 |  | [One wrong bit in a lone node's log gave a prepared lock to a rival](a-damaged-root-undid-a-prepare.md) |
 |  | [`rowlock up` named a taken port, and not the wrong number of shards](up-named-a-port-and-not-the-shards.md) |
 |  | [A recovery waited a minute for a holder that could not claim](a-recovery-waited-for-a-holder-that-could-not-claim.md) |

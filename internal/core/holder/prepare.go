@@ -177,7 +177,7 @@ func (h *Holder) stepPrepare(c *Call) {
 	case p.loss != nil:
 		p.frees = true
 		h.abort(t, p.loss)
-	case h.vouched(t):
+	case h.vouched(c):
 		if p.stage == taking {
 			t.inheritTableLocks(len(h.routes))
 		}
