@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -47,6 +48,15 @@ func TestASingleNodeSaysWhatToTypeOnlyIfItHasLostPreparedLocks(t *testing.T) {
 		}
 		return nil
 	}))
+	p.awaitReady(1)
+
+	txn, _ = c.hold(client, 1)
+	c.must(txn.Prepare(t.Context(), "lost"))
+	p.kill()
+	c.must(os.Remove(filepath.Join(p.dir, "prepared.db")))
+	p.run("--single")
+	c.eventually("the node without its log says what to type", advises)
+	c.must(c.dialSeeds(p.addr).Recover(t.Context(), func(context.Context) error { return nil }))
 	p.awaitReady(1)
 }
 

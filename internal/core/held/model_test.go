@@ -257,6 +257,7 @@ func (c *modelCall) isFolded() bool {
 func (m *model) checkPlan(n naive, c *modelCall) naive {
 	p, table := &m.plan, c.holding.Table.ID
 	limits := m.store.limitsFor(c.holding, &c.ask)
+	must(m.t, m.limits.Least > 0 || limits == m.limits, "the fixed limits %+v have become %+v", m.limits, limits)
 	if p.Budget > limits.Budget {
 		must(m.t, c.holding.recordedBelow(exclusive) > 0, "the budget has not fallen for %v", n.items)
 		limits = m.limits

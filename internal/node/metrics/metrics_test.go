@@ -87,7 +87,7 @@ func TestMetrics(t *testing.T) {
 		}
 	}
 	for _, used := range regexp.MustCompile(`rowlock_\w+(\{le="[^"]*"\})?`).FindAllString(string(must(os.ReadFile(rules))), -1) {
-		if !strings.Contains(page, "\n"+used+" ") && !strings.Contains(page, "\n"+used+"{") {
+		if !strings.Contains(page, "\n"+used+" ") && !strings.Contains(page, "\n"+used+"{table=") && !strings.Contains(page, "\n"+used+"{seen=") {
 			t.Errorf("an alert uses %s, which the node does not have", used)
 		}
 	}

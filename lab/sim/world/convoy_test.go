@@ -167,7 +167,7 @@ func TestThoseThatHaveYieldedCostNoWorkAndComeBackAtAPace(t *testing.T) {
 	steps := c.Steps
 	c.run(time.Second)
 	// Clocks tick and leases are renewed, whatever the number. Each retry has a branch and a wait at the owner, as any waiter does.
-	if stats := node.Owner.Stats(node.Clock()); c.yields < 7990 || c.Steps-steps-idle > 1750 || stats.Memory > 8000*3200 {
+	if stats := node.Owner.Stats(node.Clock()); c.yields < 7990 || c.Steps-steps-idle > 1750 || stats.Memory > 8000*3112 {
 		t.Errorf("%d have yielded; a second takes %d steps, and the owner has %d bytes", c.yields, c.Steps-steps, stats.Memory)
 	}
 	released := c.Now
