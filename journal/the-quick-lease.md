@@ -48,7 +48,9 @@
 
 ## How quick it is
 
-[The manual](../docs/performance.md#under-the-quick-lease) has the runs that count. Two earlier sets on 32 cores, at 40,000 transactions a second, were less clean:
+[The manual](../docs/performance.md#under-the-quick-lease) has the runs of 1e541194. Every kill met the goal of 100 ms. Two of twelve pauses missed 120 ms, at 127 and 131, both with nine nodes.
+A thousand clients with TLS missed 250 ms: a lone prober had the shards after 88 to 317 ms, and the slowest of the thousand after 317 to 582.
+On four busy cores at 10,000 a second, ten kills took 75 to 113 ms, and ten pauses 89 to 115. Two earlier sets on 32 cores were less clean:
 
 - At d86a3ae8, with four nodes, a paused owner's shards were away for 74 to 97 ms in six runs. A killed leader of etcd took 72 to 83 ms, where the trial took 221 and 231. A paused one took 76 to 105 ms, or 348 twice, for the second wrong guess above.
   With nine nodes, 11 of 12 runs took the default's times. Their logs were not kept, and the slow welcome is the likely cause.
@@ -57,7 +59,7 @@
 Overload is no worse than under the default. `bench day --rate 60000` on four cores served 39,000, 44,000 and 49,000 a second under 80 ms, and 37,000, 41,000 and 46,000 under 0.5 s.
 With a kill as well, it served 28,000 to 35,000 against 25,000 to 30,000, but refused 51,000 to 54,000 transactions against 14,000 to 33,000. The cause of that difference was not traced.
 
-**A thousand clients miss the goal of 250 ms where CPU is short.** They ran in one process beside 12 nodes on four cores, at 1,500 a second. These are the slowest transactions after a kill, in single runs:
+**A thousand clients miss the goal of 250 ms on four cores too.** They ran in one process beside 12 nodes on four cores, at 1,500 a second. These are the slowest transactions after a kill, in single runs:
 
 | | as built | [each client dials its standbys ahead](figures/dial-standbys-ahead.patch) |
 | --- | --- | --- |
