@@ -291,6 +291,7 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 | [checked-after-the-review](checked-after-the-review.md) | every promise again after the fixes of a hundred bugs, with upgrades, TLS, pgfence and TypeScript |
 | [stored-data-checked-from-outside](stored-data-checked-from-outside.md) | pgfence under faults and moves, stops, the API's limits, and a verdict on each changed test |
 | [new-calls-checked-from-outside](new-calls-checked-from-outside.md) | adaptive budgets beside a naive model, shared transactions under partitions, and the stream with a stock library |
+| [the-log-checked-from-outside](the-log-checked-from-outside.md) | prepared locks through cuts under load and bad folders: a loss and a hang, both fixed |
 
 ## Older words
 
