@@ -99,7 +99,7 @@ func (r release) wantServed(above int64, budgets map[string]int) int64 {
 			r.Errorf("it has %d shards, and the settings %v", shards, tables)
 		}
 	}
-	if s := tables.Of("9"); s.Adaptive || s.Budget != 10_000 || s.ExactLimit != 10_000 {
+	if s := tables.Of("999"); s.Adaptive || s.Budget != 10_000 || s.ExactLimit != 10_000 {
 		r.Errorf("a table without settings has %+v", s)
 	}
 	fence := r.fenceAt(r.nodes[0].addr)

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// longStall is how long an owner can stand still before it is overdue. Two of those count for longestWait.
-	longStall = 700 * time.Millisecond
+	// LongStall is how long an owner can stand still before it is overdue. Two of those count for longestWait.
+	LongStall = 700 * time.Millisecond
 	// shortStall is more than one lost packet costs. So many of those count for firstWait.
 	shortStall, shortStalls = 250 * time.Millisecond, 3
 )
@@ -26,7 +26,7 @@ func (s *stalls) noteStall(late time.Duration, now clock.Time) {
 	if late >= shortStall {
 		s.all = append(s.all[len(s.all)-s.recentStalls(now):], now)
 	}
-	if late >= longStall {
+	if late >= LongStall {
 		s.long = [2]clock.Time{s.long[1], now}
 	}
 }
@@ -49,7 +49,7 @@ func (o *Observer) keepsStalling(n *observed, peers []*observed, now clock.Time)
 		}
 	}
 	if within(n.long[1], window, now) && within(n.long[0], longestWait, now) && stalledPeers <= len(peers)/4 {
-		return longStall
+		return LongStall
 	}
 	for _, other := range o.nodes {
 		if other != n && !other.Sick {

@@ -121,6 +121,15 @@ func (p *prober) giveUp(l *link, awake, now clock.Time) {
 	l.hangUp()
 }
 
+// forget is for an incarnation that has ended. If it is silent and its connection stands, it was ended for standing still.
+// That is a long stall, though the probe may have left too late to see all of it.
+func (p *prober) forget(l *link, now clock.Time) {
+	if silence := now.Sub(l.sent); l.awaited && !l.ended.Load() && silence > ownStall {
+		p.observer.Note(l.to.Addr, max(silence, health.LongStall+ownStall), now)
+	}
+	l.hangUp()
+}
+
 // advance sends the link's next probe, or dials, if that is due.
 func (p *prober) advance(ctx context.Context, l *link, gap time.Duration, now clock.Time) {
 	switch conn := l.conn.Load(); {
@@ -171,8 +180,8 @@ func (p *prober) review(awake, now clock.Time) {
 		}
 	}
 	for id, l := range p.links {
-		if !listed[id] { // it may have been ended for standing still
-			p.giveUp(l, awake, now)
+		if !listed[id] {
+			p.forget(l, now)
 			delete(p.links, id)
 		}
 	}

@@ -471,7 +471,8 @@ func breakOnARoute(t *testing.T, roundTrip, length time.Duration) {
 		x := d.begin(d.Clients[0])
 		d.take(x, table, 1)
 		d.slowRoute(x.client, table, roundTrip, Forever)
-		if d.run(5 * time.Second); x.Cause() != nil {
+		phase := time.Duration(seed-1) * wire.RenewEvery / 8
+		if d.run(5*time.Second + phase); x.Cause() != nil {
 			t.Fatalf("the scene has gone wrong: %v", x.Cause())
 		}
 		d.Partition(x.client.Host, d.etcd.shards[table].owner.node.Host, length)
