@@ -292,6 +292,7 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 | [stored-data-checked-from-outside](stored-data-checked-from-outside.md) | pgfence under faults and moves, stops, the API's limits, and a verdict on each changed test |
 | [new-calls-checked-from-outside](new-calls-checked-from-outside.md) | adaptive budgets beside a naive model, shared transactions under partitions, and the stream with a stock library |
 | [the-log-checked-from-outside](the-log-checked-from-outside.md) | prepared locks through cuts under load and bad folders: a loss and a hang, both fixed |
+| [leases-and-sickness-checked-from-outside](leases-and-sickness-checked-from-outside.md) | the quick lease under false suspicions, and sick nodes in small clusters: one early discharge, fixed |
 
 ## Older words
 

@@ -810,3 +810,4 @@ These are fixed.
 |  | [A call that becomes firm has two weights, so its cycle can have two victims](a-call-that-becomes-firm-has-two-weights.md) |
 |  | [A reader yielded to a queue that had only other readers in it](readers-yielded-to-their-own-queue.md) |
 |  | [A release of thousands of waiting calls stops its node from reading](a-large-release-stops-its-node-from-reading.md) |
+|  | [A controller that returned found a sick node well at once](a-returning-controller-found-a-sick-node-well.md) |

@@ -379,6 +379,21 @@ func TestANewControllerKeepsASickNodeEmpty(t *testing.T) {
 	}
 }
 
+func TestAControllerThatReturnsKeepsASickNodeEmpty(t *testing.T) {
+	c := newClinic(1, 6, 1)
+	c.ailments[5] = delayed(30 * ms)
+	c.relief(5)
+	c.now = c.now.Add(time.Minute) // in which another was the controller, and had the verdicts
+	clear(c.ailments)
+	for _, w := range c.watchers {
+		w.findings = nil
+		clear(w.probes)
+	}
+	if took := c.until(time.Minute, func() bool { return !c.Sick.Has(c.members[5].Addr) }); took < 20*time.Second || took == time.Minute {
+		t.Errorf("it is well after %v", took)
+	}
+}
+
 func TestAGrantorSendsFewProbesHoweverLargeTheCluster(t *testing.T) {
 	c := newClinic(1, 300, 3)
 	c.weather, c.watchers[0].sent = lossy(0.01), 0

@@ -35,6 +35,7 @@ type Ward struct {
 	charts   map[string]*chart   // likewise, of all members
 	flights  map[uint32]flight   // by shard
 	owners   map[uint32]string   // likewise, their addresses
+	reviewed clock.Time
 }
 
 type patient struct {
@@ -48,14 +49,17 @@ type patient struct {
 // Review returns who is sick now. It is given those that the map has, which an earlier controller may have written, and how many grantors there are.
 func (w *Ward) Review(sick record.Sick, members []Member, grantors int, now clock.Time) record.Sick {
 	if w.patients == nil {
-		*w = Ward{map[string]*patient{}, map[string]*chart{}, map[uint32]flight{}, map[uint32]string{}}
+		*w = Ward{map[string]*patient{}, map[string]*chart{}, map[uint32]flight{}, map[uint32]string{}, now}
 	}
 	sick = slices.Clone(sick)
 	for _, s := range sick {
 		if p := w.patients[s.Addr]; p == nil || p.well != 0 && now.Sub(p.well) > window { // else its discharge has yet to be written
 			w.admit(s.Addr, now)
+		} else if now.Sub(w.reviewed) > window { // another controller has had the verdicts meanwhile
+			p.found = now
 		}
 	}
+	w.reviewed = now
 	w.keepCharts(members, now)
 	sure := sureFindings(members)
 	for _, m := range members {
