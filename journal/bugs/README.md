@@ -351,6 +351,7 @@ These are fixed.
 |  | [An owner with a lossy link dropped its healthy standbys](an-owner-with-a-lossy-link-dropped-its-standbys.md) |
 |  | [A range that absorbed packed keys in slices miscounted its holding](a-slice-of-packed-keys-miscounted-later-records.md) |
 |  | [A key inside a range weighed twice in one call](a-key-inside-a-range-weighed-twice.md) |
+|  | [A controller that returned found a sick node well at once](a-returning-controller-found-a-sick-node-well.md) |
 
 ## Fixed
 
@@ -810,4 +811,3 @@ These are fixed.
 |  | [A call that becomes firm has two weights, so its cycle can have two victims](a-call-that-becomes-firm-has-two-weights.md) |
 |  | [A reader yielded to a queue that had only other readers in it](readers-yielded-to-their-own-queue.md) |
 |  | [A release of thousands of waiting calls stops its node from reading](a-large-release-stops-its-node-from-reading.md) |
-|  | [A controller that returned found a sick node well at once](a-returning-controller-found-a-sick-node-well.md) |
