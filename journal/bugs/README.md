@@ -11,6 +11,9 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [An old folder is believed once the other disk has been left out](an-old-folder-is-believed-beside-a-slow-disk.md) |
+|  | [Many TLS clients in a process that lacks CPU redial without end](tls-clients-that-lack-cpu-redial-without-end.md) |
+|  | [Some sick nodes keep their shards, and some healthy ones lose them](some-sick-nodes-are-misjudged.md) |
 |  | [A call yields for its own part](a-call-yields-for-its-own-part.md) |
 |  | [Workers that back off can keep a surge going](workers-that-back-off-keep-a-surge-going.md) |
 |  | [Retries under deadlines are hardly slowed](retries-under-deadlines-are-hardly-slowed.md) |
