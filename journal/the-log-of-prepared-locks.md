@@ -80,9 +80,21 @@ The time until it is attached has the start, a replay of every change on one cor
 
 The core has 300 more lines, and the rest of a node about 1,500, without tests. The trial had expected 800 in all.
 
+### On 32 quiet cores
+
+These are three runs each of 6774b9d9 and of the code before the log, in turn, of 4 s. A commit's p99 was 1.3 to 4.2 ms.
+
+| payments a second | `Prepare` p99 in ms, before | with the log | bystanders' p99, before | with the log |
+| --- | --- | --- | --- | --- |
+| 2,500 | 4.7, 4.5, 4.9 | 8.0, 8.0, 9.3 | 0.9, 0.8, 0.9 | 1.2, 1.4, 1.6 |
+| 5,000 | 7.5, 6.0, 7.0 | 16, 13, 17 | 1.3, 1.1, 1.2 | 2.4, 2.1, 2.6 |
+| 10,000 | 13, 19, 12 | **[calls are refused](bugs/many-prepared-payments-overload-their-owners.md)** | 2.0, 2.5, 2.1 | |
+
+So the goal of three commits at 10,000 a second is missed, and bystanders' p99 does change. A prepared settlement locked 478,000, 439,000 and 441,000 keys a second, which is 51 to 55% of the mirrored one. It was attached 10.1 to 10.9 s after a cut.
+
 ## What is left
 
-- Run those benchmarks on a quiet machine with 16 cores or more, beside 0f1744c1.
+- Trace why owners are overloaded at 10,000 payments a second.
 - If `Prepare` is too slow there, try a store with one sync a commit. bbolt has two. `preparedlog.Store` has four methods.
 - A new log of a large settlement holds up the shard's other prepared transactions until it is whole. It could fill while the old one still answers.
 - A disk that is left out is not replaced by another node's, so that shard's log is on one disk until it is mended.

@@ -127,3 +127,14 @@ After we stopped the generator for 20 ms, the slowest transaction took 39, 30 an
   It was not kept: one client's long turn would hold up the others, and only benchmarks have hundreds in a process.
 - **Between machines every request is still a packet,** since a client has a connection for each owner, and a payment of `ledger` uses four. Only one connection for all owners would let them share. That was not built.
 - **200 real processes do not fit 32 cores** at 40,000 a second. Each wakes five times for a transaction, and took 550 to 580 µs, before callers led.
+
+## At 6774b9d9
+
+These are three model-run turns with b8a2a260 on 32 quiet cores, of which the host took under one. A night lasted 15 s, and the others 5.
+
+| | b8a2a260 | 6774b9d9 |
+| --- | --- | --- |
+| `night`, p99 in ms | 1.27, 1.07, 1.06 | 1.04, 1.14, 1.00 |
+| `night --clients 200` | 6.98, 6.34, 6.30 | 2.11, 2.29, 1.55 |
+| `uniform`, thousands a second | 223, 220, 224 | 251, 242, 283 |
+| `hot` | 29.8, 31.3, 32.1 | 31.6, 30.3, 32.6 |

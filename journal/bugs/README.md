@@ -12,6 +12,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [An old folder is believed once the other disk has been left out](an-old-folder-is-believed-beside-a-slow-disk.md) |
+|  | [Ten thousand prepared payments a second overload three nodes](many-prepared-payments-overload-their-owners.md) |
 |  | [Many TLS clients in a process that lacks CPU redial without end](tls-clients-that-lack-cpu-redial-without-end.md) |
 |  | [Some sick nodes keep their shards, and some healthy ones lose them](some-sick-nodes-are-misjudged.md) |
 |  | [A call yields for its own part](a-call-yields-for-its-own-part.md) |
