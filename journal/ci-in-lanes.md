@@ -68,3 +68,10 @@ They now run first, and the floods and faults run last. `clusters -race` runs by
 A run at ba6fb30a filled its disk, and 30 tests failed for want of space. From cold caches that run writes 9 GB of builds, 1.4 GB of modules and up to 3 GB of the tests' own files.
 Over half of the builds are the linters' and the planted bugs', which no later lane uses. A whole run now has a cache of its own, and empties it after the first group. It also leaves out debug information, which is 22% of a build.
 Each step prints the free space. The same cold run showed that the TPC-C test failed unless go-tpc's modules had been downloaded before.
+
+With that, a whole run from cold build caches at 6774b9d9 took 6.5 GB at its peak. Three older tests of `clustertest` failed in it, once each. None could be made to fail again, in 7 to 31 runs on crowded cores.
+
+- `TestALostLockIsReportedUnderEveryLease` and `TestALostOwnerAbortsOnlyThoseThatHeldLocksThere` failed in the README's lane. Both would if their process stood still: a waiter that is not heard gets its edges reported, and a client does not count its own pause against a shard.
+  That is a guess from the code. Emptying the cache had left that lane 200 s of CPU in compiling and vetting, just while they ran. That work now comes before the lanes.
+- `TestCallersThatWaitForLocksAreNoOverload` had calls refused under the race detector, beside seven other packages. It took 30 s, and alone it takes 13 to 21, as at ba6fb30a. A burst that goes on growing for 11 s counts as a surge, which may be why.
+  `clustertest` now has lanes of its own. That is isolation, and no fix.
