@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -165,6 +166,36 @@ func TestADiskThatTakesNothingIsLeftOut(t *testing.T) {
 	}
 	cutPower(t, b.cluster, nil)
 	b.check()
+}
+
+// The log of node 1 takes nothing, and an old copy of node 0's is put back. Of three nodes, the third has stood in. Of two, none can.
+func TestAnOldFolderIsNotBelievedBesideADiskThatIsLeftOut(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	for _, nodes := range []int{2, 3} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			b := &book{t: t, cluster: localtest.Start(t, local.Config{Nodes: nodes, Shards: bookTables})}
+			wantErr(t, os.Mkdir(b.cluster.PreparedLog(1), 0o700), nil)
+			b.add(24)
+			old, err := os.ReadFile(b.cluster.PreparedLog(0))
+			wantErr(t, err, nil)
+			b.add(24)
+			cutPower(t, b.cluster, func(node int) {
+				if node == 0 {
+					wantErr(t, os.WriteFile(b.cluster.PreparedLog(0), old, 0o600), nil)
+				}
+			})
+			if nodes == 3 {
+				b.check()
+				return
+			}
+			eventually(t, "every shard awaits a recovery", func() bool {
+				s := statusOf(t, b.cluster, 0)
+				return len(s.Lost) == bookTables && strings.Contains(s.Problem, "no copy that can be trusted") && !slices.ContainsFunc(s.Lost, func(l api.LostShard) bool { return l.Returning })
+			})
+		})
+	}
 }
 
 func TestALostShardWaitsForItsOtherFolder(t *testing.T) {

@@ -97,6 +97,5 @@ So the goal of three commits at 10,000 a second is missed, and bystanders' p99 d
 - Trace why owners are overloaded at 10,000 payments a second.
 - If `Prepare` is too slow there, try a store with one sync a commit. bbolt has two. `preparedlog.Store` has four methods.
 - A new log of a large settlement holds up the shard's other prepared transactions until it is whole. It could fill while the old one still answers.
-- A disk that is left out is not replaced by another node's, so that shard's log is on one disk until it is mended.
 
 Killing a process leaves its page cache, so on one machine only the simulator shows a missing sync. `rowlock-lab power-cut` is for [machines that really lose power](a-real-power-cut.md).

@@ -11,7 +11,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
-|  | [An old folder is believed once the other disk has been left out](an-old-folder-is-believed-beside-a-slow-disk.md) |
 |  | [Ten thousand prepared payments a second overload three nodes](many-prepared-payments-overload-their-owners.md) |
 |  | [Many TLS clients in a process that lacks CPU redial without end](tls-clients-that-lack-cpu-redial-without-end.md) |
 |  | [Some sick nodes keep their shards, and some healthy ones lose them](some-sick-nodes-are-misjudged.md) |
@@ -361,6 +360,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [An old folder is believed once the other disk has been left out](an-old-folder-is-believed-beside-a-slow-disk.md) |
 |  | [A prepared transaction's call never returned over a very slow route](a-far-prepared-call-never-returned.md) |
 |  | [One wrong bit in a lone node's log gave a prepared lock to a rival](a-damaged-root-undid-a-prepare.md) |
 |  | [`rowlock up` named a taken port, and not the wrong number of shards](up-named-a-port-and-not-the-shards.md) |

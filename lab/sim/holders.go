@@ -25,7 +25,7 @@ func (r *run) harmHolders(shard int) {
 	if r.OneIn(3) {
 		r.HarmDisk(first, r.OneIn(2), r.faultLength())
 	}
-	switch r.Rand.IntN(14) {
+	switch r.Rand.IntN(16) {
 	case 0, 1, 2, 3:
 		r.outlive(first)
 		soon(func() { r.outlive(second) })
@@ -56,6 +56,13 @@ func (r *run) harmHolders(shard int) {
 				r.LoseFolder(n)
 			}
 		}
+	case 12, 13: // the log goes on with one good disk, whose folder is then spoilt
+		for _, n := range oneOf(r.Rand, []*world.Node{first}, r.Nodes) {
+			if n != second {
+				r.HarmDisk(n, r.OneIn(2), 3*time.Second)
+			}
+		}
+		r.After(r.Between(500*ms, 3*time.Second), func() { r.cutPower(second) })
 	default:
 		soon(func() { r.cutPower(first) })
 	}

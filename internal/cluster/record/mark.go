@@ -13,7 +13,8 @@ type Mark struct {
 	Holders [2]string `json:"holders"` // their addresses. The second is empty if one node had all the shards
 	Stream  uint64    `json:"stream"`  // from the first to the second. A copy that is older than this does not count
 
-	// Log is the number of a log with the same changes, on the holders' disks. For a moment after the holders have changed, it is at LogAt instead.
+	// Log is the number of a log with the same changes, on the holders' disks. It is at LogAt instead while one of those is left out,
+	// and for a moment after the holders have changed.
 	Log   uint64    `json:"log,omitempty"`
 	LogAt [2]string `json:"log_at,omitzero"`
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // A marked shard's prepared branches are also on two disks, so that they outlive both holders (mark.go). A log is a stream (stream.go)
-// of those branches alone. The same batches go to the owner's disk and to its standby's, and count as acknowledged once both have synced them.
+// of those branches alone. The same batches go to two disks, as a rule the holders', and count as acknowledged once both have synced them.
 // Package preparedlog is the disks' side, and has the argument for what a restart finds there.
 //
 //  1. An owner has one log at a time. It begins a new one, from an image, with each epoch and each standby.
@@ -23,27 +23,25 @@ import (
 //     give its keys away, and leave a disk to bring it back.
 //  4. For the same reason a kill takes two steps. The branch is condemned only once all copies and disks know that it is to be.
 //     A Release needs no such care, since its transaction has been decided.
-//  5. A disk that lags while the other goes on is left out of the next log. An old copy on it then belongs to no mark.
-//     It is taken in again once it commits a trial in good time.
+//  5. A disk that lags while the other goes on is left out of the next log, and a spare node's disk takes its place. It is taken in again
+//     once it commits a trial in good time. Without a spare the log is never whole on its one disk, whose old copy nobody could notice.
 //  6. A log that has outgrown its branches is begun again, so that keys which come and go leave nothing behind.
 type disks struct {
-	peer    string  // the standby, or "" if there is none
-	of      [2]disk // the owner's, and the peer's
-	next    *leftOut
-	triedAt clock.Time // when the log began, or the disk that is left out was last tried
+	peer     string // the standby, or "" if there is none
+	of       [2]disk
+	leftOut  []string   // the nodes whose disks have lagged
+	triedAt  clock.Time // when the log began, or those were last tried
+	outgrown bool
 }
 
 type disk struct {
-	position uint64 // as in wire.Ack, or allChanges if it is left out
-	lateAt   int    // for how many looks it has been behind the other without a commit, though its node was heard
+	node     string // or "" in place of a second disk
+	position uint64 // as in wire.Ack
+	lateAt   int    // for how many looks it has been behind the other without a commit
 	heard    bool   // since the last look
 }
 
-// leftOut says which disks a log goes without. As disks.next it calls for a new log.
-type leftOut [2]bool
-
 const (
-	ownDisk, peersDisk = 0, 1
 	// toLog stands in stream.to, and is no incarnation.
 	toLog = "log"
 	// tryDiskEvery bounds what a disk costs that passes its trial and then lags again: answers wait for standbyPatience each time.
@@ -78,86 +76,92 @@ func (s *shard) steerLog() (whole uint64) {
 	r, log := s.record, s.streamTo(toLog)
 	hasHolders := r.Standby != "" || r.Mark.Alone || s.isAlone()
 	isWanted := s.o.config.Log != nil && s.state == serving && (r.Mark.IsSet() || len(s.names) > 0) && hasHolders
-	without := leftOut{peersDisk: r.Standby == ""}
-	if log != nil && isWanted && log.peer == r.Standby {
-		if log.next == nil && log.phase == caughtUp {
+	next := &disks{peer: r.Standby, triedAt: s.now}
+	isOfThisPair := log != nil && isWanted && log.peer == r.Standby
+	if isOfThisPair {
+		next.leftOut = log.leftOut
+	}
+	if s.chooseDisks(next); isOfThisPair && !log.outgrown && log.nodes() == next.nodes() {
+		if log.phase == caughtUp {
 			return log.number
-		} else if log.next == nil {
-			return 0
 		}
-		without = *log.next
+		return 0
 	}
 	if s.endStreams((*stream).isLog); isWanted {
 		log = s.beginStream(toLog)
 		s.streams = slices.Insert(s.streams[:len(s.streams)-1], 0, log) // so the standby's disk works while its memory replays
-		log.heed, log.disks = awaited, &disks{peer: r.Standby, triedAt: s.now}
-		for i, isOut := range without {
-			if isOut {
-				log.of[i].position = allChanges
-			}
-		}
+		log.heed, log.disks = awaited, next
 	}
 	return 0
 }
 
-func (d *disks) leftOut() leftOut {
-	return leftOut{d.of[ownDisk].position == allChanges, d.of[peersDisk].position == allChanges}
-}
-
-func (s *shard) renewLog(log *stream, without leftOut) {
-	log.next = &without
-	s.stir()
-}
-
-// sendToDisks sends a batch or a probe to the disks of a log, or a trial to the one that is left out.
-func (s *shard) sendToDisks(log *stream, batch *wire.Changes) {
-	isOut := log.leftOut()
-	if isOut[ownDisk] == batch.Trial {
-		s.o.config.Log(batch)
+// chooseDisks takes the first two nodes that are not left out. If all are, the holders get another chance.
+func (s *shard) chooseDisks(d *disks) {
+	nodes := []string{s.self.ID}
+	if d.peer != "" {
+		nodes = append(append(nodes, d.peer), slices.DeleteFunc(slices.Clone(s.self.Spares), func(n string) bool { return n == d.peer })...)
 	}
-	if isOut[peersDisk] == batch.Trial && log.peer != "" {
-		s.o.config.Send(log.peer, batch)
+	if fit := slices.DeleteFunc(slices.Clone(nodes), func(n string) bool { return slices.Contains(d.leftOut, n) }); len(fit) > 0 {
+		nodes = fit
+	} else {
+		d.leftOut = nil
+	}
+	if d.of = [2]disk{{node: nodes[0]}, {position: allChanges}}; len(nodes) > 1 {
+		d.of[1] = disk{node: nodes[1]}
+	}
+}
+
+func (d *disks) nodes() [2]string { return [2]string{d.of[0].node, d.of[1].node} }
+
+// mayBeRestored is the last sentence of rule 5. An only holder's disk is trusted, since there is nothing to compare it with.
+func (d *disks) mayBeRestored() bool { return d.peer == "" || d.of[1].node != "" }
+
+func (s *shard) sendToDisks(batch *wire.Changes, nodes ...string) {
+	for _, node := range nodes {
+		if node == s.self.ID {
+			s.o.config.Log(batch)
+		} else if node != "" {
+			s.o.config.Send(node, batch)
+		}
 	}
 }
 
 // takeDiskAck acknowledges to the stream what all of its disks have.
 func (s *shard) takeDiskAck(log *stream, ack *wire.Ack) {
-	d := &log.of[peersDisk]
-	if ack.Local {
-		d = &log.of[ownDisk]
+	if ack.Trial && s.now.Sub(log.triedAt) < standbyPatience/2 {
+		log.leftOut = slices.DeleteFunc(log.leftOut, func(n string) bool { return n == ack.From })
+		s.stir()
 	}
-	if ack.Trial {
-		if s.now.Sub(log.triedAt) < standbyPatience/2 {
-			s.renewLog(log, leftOut{})
-		}
+	i := slices.IndexFunc(log.of[:], func(d disk) bool { return d.node == ack.From })
+	if ack.Trial || i < 0 {
 		return
 	}
+	d := &log.of[i]
 	if d.heard = true; ack.Position > d.position {
 		d.position, d.lateAt = ack.Position, 0
 	}
 	if ack.Logged > logGrowth*s.locks.Store().Bytes()+logSlack && log.number == s.record.Mark.Log {
-		s.renewLog(log, log.leftOut())
+		log.outgrown = true
+		s.stir()
 	}
-	s.takeAck(log, &wire.Ack{Position: min(log.of[ownDisk].position, log.of[peersDisk].position), Missed: ack.Missed})
+	s.takeAck(log, &wire.Ack{Position: min(log.of[0].position, log.of[1].position), Missed: ack.Missed})
 }
 
-// lookAtDisks is rule 5. A peer that does not even answer probes is left to the rules for silent standbys.
+// lookAtDisks is rule 5. A standby that does not even answer probes is left to the rules for silent standbys.
 func (s *shard) lookAtDisks(log *stream) {
-	if log.leftOut() != (leftOut{}) {
-		if log.peer != "" && s.now.Sub(log.triedAt) >= tryDiskEvery {
-			trial := s.newChanges(log)
-			log.triedAt, trial.Trial = s.now, true
-			s.sendToDisks(log, trial)
-		}
-		return
+	if len(log.leftOut) > 0 && s.now.Sub(log.triedAt) >= tryDiskEvery {
+		trial := s.newChanges(log)
+		log.triedAt, trial.Trial = s.now, true
+		s.sendToDisks(trial, log.leftOut...)
 	}
 	for i := range log.of {
 		d, other := &log.of[i], &log.of[1-i]
-		if d.position < other.position && d.heard {
+		if d.position < other.position && other.node != "" && (d.heard || d.node != log.peer) {
 			d.lateAt++
 		}
-		if d.heard = false; time.Duration(d.lateAt)*probeEvery >= standbyPatience {
-			s.renewLog(log, leftOut{i == ownDisk, i == peersDisk})
+		if d.heard = false; time.Duration(d.lateAt)*probeEvery >= standbyPatience && !slices.Contains(log.leftOut, d.node) {
+			log.leftOut = append(log.leftOut, d.node)
+			s.stir()
 		}
 	}
 }

@@ -105,7 +105,7 @@ func (s *shard) newChanges(st *stream) *wire.Changes {
 
 func (s *shard) send(st *stream, batch *wire.Changes) {
 	if st.isLog() {
-		s.sendToDisks(st, batch)
+		s.sendToDisks(batch, st.of[0].node, st.of[1].node)
 	} else {
 		s.o.config.Send(st.to, batch)
 	}
@@ -122,7 +122,7 @@ func (s *shard) nextBatch(st *stream) *wire.Changes {
 		b.changes.Last, st.owesBatch = st.owesBatch && st.phase == full && st.heard != nil, false
 	}
 	if st.isLog() {
-		b.changes.Whole = st.phase != filling && st.queued-uint64(len(st.queue)) >= st.goal
+		b.changes.Whole = st.phase != filling && st.queued-uint64(len(st.queue)) >= st.goal && st.mayBeRestored()
 	}
 	if !st.owesAnswer() {
 		st.lookAt = s.now.Add(probeEvery)
@@ -241,7 +241,7 @@ func (s *shard) expectAnswer(st *stream) {
 		if st.heed == named && !st.whole {
 			st.owedFrom = st.batches[0].sent
 		}
-	} else if len(st.members) > 0 {
+	} else if len(st.members) > 0 || st.isLog() && len(st.leftOut) > 0 {
 		st.lookAt = s.now.Add(probeIdleEvery)
 	} else {
 		st.lookAt = 0

@@ -186,8 +186,9 @@ type Ack struct {
 	// How much of that is in use, as in held.Load.
 	Lasting       int64 `protobuf:"zigzag64,10,opt,name=lasting,proto3" json:"lasting,omitempty"`
 	Uncoarsenable int64 `protobuf:"zigzag64,11,opt,name=uncoarsenable,proto3" json:"uncoarsenable,omitempty"`
-	// Of a log: it is from the owner's own disk; it answers a trial; and how many bytes the log takes there.
-	Local         bool  `protobuf:"varint,30,opt,name=local,proto3" json:"local,omitempty"`
+	// The incarnation that has answered. It is not sent: the owner's node fills it in.
+	From string `protobuf:"bytes,33,opt,name=from,proto3" json:"from,omitempty"`
+	// Of a log: it answers a trial; and how many bytes the log takes on that disk.
 	Trial         bool  `protobuf:"varint,31,opt,name=trial,proto3" json:"trial,omitempty"`
 	Logged        int64 `protobuf:"varint,32,opt,name=logged,proto3" json:"logged,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -301,11 +302,11 @@ func (x *Ack) GetUncoarsenable() int64 {
 	return 0
 }
 
-func (x *Ack) GetLocal() bool {
+func (x *Ack) GetFrom() string {
 	if x != nil {
-		return x.Local
+		return x.From
 	}
-	return false
+	return ""
 }
 
 func (x *Ack) GetTrial() bool {
@@ -751,7 +752,7 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\x05sheds\x18\n" +
 	" \x01(\x04R\x05sheds\x12\x10\n" +
 	"\x03log\x18\x1e \x01(\bR\x03log\x12\x14\n" +
-	"\x05trial\x18\x1f \x01(\bR\x05trial\"\xf5\x02\n" +
+	"\x05trial\x18\x1f \x01(\bR\x05trial\"\xf9\x02\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06stream\x18\x02 \x01(\x04R\x06stream\x12\x1a\n" +
@@ -764,10 +765,10 @@ const file_rowlock_wire_stream_proto_rawDesc = "" +
 	"\x06memory\x18\t \x01(\x03R\x06memory\x12\x18\n" +
 	"\alasting\x18\n" +
 	" \x01(\x12R\alasting\x12$\n" +
-	"\runcoarsenable\x18\v \x01(\x12R\runcoarsenable\x12\x14\n" +
-	"\x05local\x18\x1e \x01(\bR\x05local\x12\x14\n" +
+	"\runcoarsenable\x18\v \x01(\x12R\runcoarsenable\x12\x12\n" +
+	"\x04from\x18! \x01(\tR\x04from\x12\x14\n" +
 	"\x05trial\x18\x1f \x01(\bR\x05trial\x12\x16\n" +
-	"\x06logged\x18  \x01(\x03R\x06logged\"H\n" +
+	"\x06logged\x18  \x01(\x03R\x06loggedJ\x04\b\x1e\x10\x1f\"H\n" +
 	"\x06Cutoff\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x10\n" +
 	"\x03txn\x18\x02 \x01(\x04R\x03txn\x12\x14\n" +

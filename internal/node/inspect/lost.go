@@ -66,7 +66,7 @@ func explainLost(lost []api.LostShard) string {
 		"Start the nodes that they wait for, with their folders. If those are gone, or have no copy, %s", len(lost), strings.Join(named, "; "), api.HowToRecover)
 }
 
-// riskOfLogs names a node whose shards have their prepared locks on one disk at most.
+// riskOfLogs names a node whose disk is left out of the logs. A shard that has found no spare for it would not return from a power cut by itself.
 func riskOfLogs(s api.Status) string {
 	for _, n := range s.Nodes {
 		if n.Stats != nil && n.Stats.LogFailure != "" {

@@ -23,11 +23,12 @@
 //	the other folder is     and then
 //	an old copy             its position is lower, or it lacks the log: each new standby, epoch and left-out disk begins a new one
 //	empty, or damaged       it has no position
-//	full, or slow           it acknowledges nothing, so the owner begins a log without it, and the mark names that one
+//	full, or slow           it acknowledges nothing, so the owner begins a log with a spare node's disk in its place, and the mark names that one
 //	on a node that is down  nothing is restored, since this folder could be the old one
 //
 // Two folders that are empty or damaged leave the shard lost. An old copy goes unnoticed only if it has the mark's log, and no better folder answers.
-// That takes two bad folders, or a log on one disk. A scratch node's folder is expected to be empty, so it vouches for no other.
+// That takes two bad folders of one log, or an only holder. A log that has found no spare is never whole, so it leaves the shard lost too.
+// A scratch node's folder is expected to be empty, so it vouches for no other.
 //
 // Fences need nothing from a log. The node claims the shard under a new epoch, as with a sealed copy.
 package preparedlog

@@ -161,7 +161,7 @@ func (l *Log) takeTrial(log id, answer func(*wire.Ack)) {
 	}
 }
 
-// begin drops the earlier logs of the shard that are not whole. No mark names those, and their owners have given them up.
+// begin drops the earlier logs of the shard that are not whole. Nobody can restore those, and their owners have given them up.
 func (l *Log) begin(log id) *shardLog {
 	for _, s := range l.logs[log.shard] {
 		if s.id == log || s.number < log.number && !s.whole {

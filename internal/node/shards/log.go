@@ -21,7 +21,7 @@ func (a *Agent) LogBatch(batch *wire.Changes) {
 }
 
 func (a *Agent) takeLocalAck(ack *wire.Ack) {
-	ack.Local = true
+	ack.From = a.In.ID
 	a.Server.TakeLocalAck(ack)
 }
 
@@ -146,7 +146,8 @@ func markToCore(m record.Mark) owner.Mark {
 }
 
 // markFromCore returns the mark of a record that names the given owner and standby, and replaces one with the mark before.
-func markFromCore(m owner.Mark, before record.Mark, pair [2]string) record.Mark {
+// If it names a new log, that is at logAt.
+func markFromCore(m owner.Mark, before record.Mark, pair, logAt [2]string) record.Mark {
 	if !m.IsSet() {
 		return record.Mark{}
 	}
@@ -155,7 +156,7 @@ func markFromCore(m owner.Mark, before record.Mark, pair [2]string) record.Mark 
 		mark.Holders = pair
 	}
 	if m.Log != before.Log {
-		disks = pair
+		disks = logAt
 	}
 	if m.Log != 0 && disks != mark.Holders {
 		mark.LogAt = disks

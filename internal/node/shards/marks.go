@@ -19,9 +19,12 @@ type save struct {
 	call     context.CancelFunc // ends that question
 }
 
-func (a *Agent) self(shard int, s record.Shard) owner.Self {
-	addr := a.In.Self().Addr
-	return owner.Self{ID: a.In.ID, Holder: s.Mark.Names(addr), Saved: a.slots[shard].save.revision.Load(), Stopping: a.Stopping() || a.clearing.Load() > 0,
+func (a *Agent) self(shard int, s record.Shard, spares []record.Owner) owner.Self {
+	addr, ids := a.In.Self().Addr, make([]string, len(spares))
+	for i, spare := range spares {
+		ids[i] = spare.ID
+	}
+	return owner.Self{ID: a.In.ID, Spares: ids, Holder: s.Mark.Names(addr), Saved: a.slots[shard].save.revision.Load(), Stopping: a.Stopping() || a.clearing.Load() > 0,
 		Named: slices.Contains([]string{s.Owner.Addr, s.Standby.Addr, s.Incoming().Addr}, addr)}
 }
 

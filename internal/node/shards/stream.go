@@ -1,6 +1,9 @@
 package shards
 
 import (
+	"cmp"
+	"slices"
+
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
 	"rowlock/internal/net/transport"
@@ -21,6 +24,30 @@ func (a *Agent) receivers(m *placement.Map) map[string]record.Owner {
 	}
 	delete(to, "")
 	return to
+}
+
+// mostSpares leaves two beside any shard's standby.
+const mostSpares = 3
+
+// sparesIn returns owner.Self.Spares: of the nodes that have a part in some shard, those whose addresses come next after this node's.
+// So the logs that avoid one bad disk are spread, and stay where they are while other nodes come and go.
+func (a *Agent) sparesIn(m *placement.Map) (spares []record.Owner) {
+	own := a.In.Self().Addr
+	inTurn := func(x, y record.Owner) int {
+		order := cmp.Or(cmp.Compare(x.Addr, y.Addr), cmp.Compare(x.ID, y.ID))
+		if isBetween := (x.Addr < own) != (y.Addr < own); isBetween {
+			return -order
+		}
+		return order
+	}
+	for i := range m.Shards {
+		for _, node := range [...]record.Owner{m.Shards[i].Owner, m.Shards[i].Standby} {
+			if at, has := slices.BinarySearchFunc(spares, node, inTurn); !has && at < mostSpares && node.ID != "" && node.Addr != own {
+				spares = slices.Insert(spares[:min(len(spares), mostSpares-1)], at, node)
+			}
+		}
+	}
+	return spares
 }
 
 // Send is owner.Config.Send.

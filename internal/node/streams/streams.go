@@ -6,6 +6,7 @@
 // # Rules
 //
 //  1. An owner has one connection to each node that its shards' records name, whatever the number of shards.
+//     It dials a spare only once it has a batch for that.
 //  2. Batches keep their order, and are lost with their connection. Package owner notices that, and sends them again.
 //  3. An idle connection costs one ping in pingEvery. One that has brought nothing back since the last ping is dialled again.
 //  4. Nothing is handed to another goroutine. The step that makes a batch writes it, and the thread that reads clients reads these too.
@@ -13,6 +14,7 @@ package streams
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,8 +53,9 @@ type Sender struct {
 	ctx     context.Context
 	running sync.WaitGroup
 
-	mu    sync.Mutex
-	peers map[string]*peer // by incarnation
+	mu     sync.Mutex
+	peers  map[string]*peer // by incarnation
+	spares []record.Owner
 }
 
 type peer struct {
@@ -68,23 +71,28 @@ func NewSender(ctx context.Context, server Server, dial Dialer) *Sender {
 	return &Sender{server: server, dial: dial, ctx: ctx, peers: map[string]*peer{}}
 }
 
-// Reach keeps a connection to each of these, and to no others. They are given by their IDs.
-func (s *Sender) Reach(wanted map[string]record.Owner) {
+// Reach keeps a connection to each wanted node, and to no others but the spares. The former are given by their IDs.
+func (s *Sender) Reach(wanted map[string]record.Owner, spares ...record.Owner) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.spares = spares
 	for id, p := range s.peers {
-		if _, stays := wanted[id]; !stays {
+		if _, stays := wanted[id]; !stays && !slices.Contains(spares, p.Owner) {
 			p.hangUp()
 			delete(s.peers, id)
 		}
 	}
-	for id, to := range wanted {
-		if s.peers[id] == nil && s.ctx.Err() == nil {
-			ctx, hangUp := context.WithCancel(s.ctx)
-			p := &peer{Owner: to, hangUp: hangUp}
-			s.peers[id] = p
-			s.running.Go(func() { s.keepConnected(ctx, p) })
-		}
+	for _, to := range wanted {
+		s.connect(to)
+	}
+}
+
+func (s *Sender) connect(to record.Owner) {
+	if s.peers[to.ID] == nil && s.ctx.Err() == nil {
+		ctx, hangUp := context.WithCancel(s.ctx)
+		p := &peer{Owner: to, hangUp: hangUp}
+		s.peers[to.ID] = p
+		s.running.Go(func() { s.keepConnected(ctx, p) })
 	}
 }
 
@@ -92,6 +100,11 @@ func (s *Sender) Reach(wanted map[string]record.Owner) {
 func (s *Sender) Send(to string, batch *wire.Changes) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for _, spare := range s.spares {
+		if batch.Log && spare.ID == to {
+			s.connect(spare)
+		}
+	}
 	if p := s.peers[to]; p != nil {
 		s.queue(p, batch)
 	}
@@ -163,6 +176,7 @@ func (s *Sender) use(ctx context.Context, p *peer, conn *transport.Conn) {
 		var ack wire.Ack
 		err := ack.UnmarshalVT(message)
 		if heard.Store(true); err == nil && ack.Stream != noStream {
+			ack.From = p.ID
 			s.server.TakeAck(&ack)
 		}
 		return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
 	"rowlock/internal/node/preparedlog"
 )
@@ -119,8 +120,9 @@ func (n *Node) commit() {
 func (n *Node) logBatch(batch *wire.Changes) {
 	n.work()
 	n.world.noteSent(batch, n)
+	self := n.incarnation.id
 	answer := func(ack *wire.Ack) {
-		ack.Local = true
+		ack.From = self
 		n.After(0, func() {
 			n.touch(int(ack.Shard))
 			n.Owner.TakeAck(ack, n.Clock())
@@ -141,6 +143,12 @@ func (w *World) noteSent(batch *wire.Changes, to *Node) {
 	}
 }
 
+// noteNamed is for a record that names a new log.
+func (w *World) noteNamed(shard int, r owner.Record) {
+	id := logID{shard, r.Mark.Log}
+	w.lone[id] = r.Standby != "" && len(w.logs[id]) == 1
+}
+
 // HarmDisk has the disk of n hang, or be full, for d. That counts as trouble with the keepers: it may hold up prepared transactions, and no others.
 func (w *World) HarmDisk(n *Node, hangs bool, d time.Duration) {
 	w.note(BadDisk, Etcd, Etcd, d)
@@ -153,7 +161,7 @@ func (w *World) HarmDisk(n *Node, hangs bool, d time.Duration) {
 }
 
 // SpoilFolder empties or damages the folder of a machine that is down, or puts an old copy in its place.
-// It does nothing that would leave some log with an old copy and no sound one, which nobody could notice.
+// It does nothing that would leave an only holder's log, or one on two disks, with an old copy and no sound one. Nobody could notice that.
 func (w *World) SpoilFolder(n *Node) {
 	if !w.spoil(n, []folderState{emptied, putBack}[w.Rand.IntN(2)]) {
 		w.LoseFolder(n)
@@ -173,7 +181,7 @@ func (w *World) spoil(n *Node, becomes folderState) bool {
 		}
 		after := maps.Clone(folders)
 		after[n.machine] = becomes
-		if states := slices.Collect(maps.Values(after)); slices.Contains(states, putBack) && !slices.Contains(states, sound) {
+		if states := slices.Collect(maps.Values(after)); slices.Contains(states, putBack) && !slices.Contains(states, sound) && !w.lone[id] {
 			return false
 		}
 		spoilt = append(spoilt, folders)
@@ -201,8 +209,10 @@ func (w *World) spoil(n *Node, becomes folderState) bool {
 func (w *World) HasLogs() bool { return len(w.logs) > 0 }
 
 // OnSoundDisk reports whether the log of a shard's mark was sent to a folder that has not been spoilt since.
+// A log on one disk counts only if it is an only holder's (rule 27.3).
 func (w *World) OnSoundDisk(shard int) bool {
-	return slices.Contains(slices.Collect(maps.Values(w.logs[logID{shard, w.etcd.shards[shard].Mark.Log}])), sound)
+	id := logID{shard, w.etcd.shards[shard].Mark.Log}
+	return !w.lone[id] && slices.Contains(slices.Collect(maps.Values(w.logs[id])), sound)
 }
 
 // Involved returns the present processes of the machines that a shard's mark names.

@@ -14,9 +14,10 @@ import (
 	"rowlock/internal/net/wire"
 )
 
-// disksOfLog returns to how many disks the log of a shard's mark was sent.
-func (d *bed) disksOfLog(shard int) int {
-	return len(d.logs[logID{shard, d.etcd.shards[shard].Mark.Log}])
+// isInLog reports whether the log of a shard's mark was sent to the disk of n, and to one other.
+func (d *bed) isInLog(shard int, n *Node) (is, withAnother bool) {
+	folders := d.logs[logID{shard, d.etcd.shards[shard].Mark.Log}]
+	return folders[n.machine] != 0, len(folders) == 2
 }
 
 func TestDisksThatHangHoldUpOnlyPreparedTransactions(t *testing.T) {
@@ -53,16 +54,55 @@ func TestABadDiskIsLeftOutUntilItWorks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d, home := newBedWithStandbys(), wire.Home("x", 64)
 			x := d.prepared(d.Clients[0], "x", home)
-			d.HarmDisk(d.etcd.shards[home].holders[row.holder], row.hangs, 15*time.Second)
+			bad := d.etcd.shards[home].holders[row.holder]
+			d.HarmDisk(bad, row.hangs, 15*time.Second)
+			want := func(when string, hasBad bool) {
+				if is, hasTwo := d.isInLog(home, bad); is != hasBad || !hasTwo {
+					t.Errorf("%s the log is on the bad disk: %t, and on two: %t", when, is, hasTwo)
+				}
+			}
 			began := d.Now
-			if d.take(x, home, 2); d.Now-began > 500*time.Millisecond || d.disksOfLog(home) != 1 {
-				t.Errorf("a call has taken %v, and the log is on %d disks", d.Now-began, d.disksOfLog(home))
+			if d.take(x, home, 2); d.Now-began > 500*time.Millisecond {
+				t.Errorf("a call has taken %v", d.Now-began)
 			}
-			if d.run(14 * time.Second); d.disksOfLog(home) != 1 {
-				t.Error("the disk is taken in again while it is bad")
+			want("after a call", false)
+			d.run(14 * time.Second)
+			want("while it stays bad", false)
+			d.run(12 * time.Second)
+			want("once it works", true)
+		})
+	}
+}
+
+// One holder's disk hangs, or all disks but the other holder's. That one's folder is copied, and is put back after a further lock and a power cut.
+func TestAnOldFolderIsNotBelievedBesideASlowDisk(t *testing.T) {
+	t.Parallel()
+	for name, row := range map[string]struct {
+		good     int
+		hasSpare bool
+	}{"the owner's": {0, true}, "the standby's": {1, true}, "the owner's, with no spare": {0, false}, "the standby's, with no spare": {1, false}} {
+		t.Run(name, func(t *testing.T) {
+			d, home := newBedWithStandbys(), wire.Home("x", 64)
+			x := d.prepared(d.Clients[0], "x", home)
+			holders := d.etcd.shards[home].holders
+			for _, n := range d.Nodes {
+				if n == holders[1-row.good] || n != holders[row.good] && !row.hasSpare {
+					d.HarmDisk(n, true, 8*time.Second)
+				}
 			}
-			if d.run(12 * time.Second); d.disksOfLog(home) != 2 {
-				t.Error("the disk is not taken in again")
+			d.take(x, home, 2)
+			disk := d.disks[holders[row.good].machine]
+			old := maps.Clone(disk.synced)
+			d.take(x, home, 3)
+			d.Crash(&x.client.Process, true)
+			d.StopAll(true, time.Second)
+			d.run(10 * time.Millisecond)
+			disk.synced = old
+			if d.run(12 * time.Second); d.Lost(home) == row.hasSpare {
+				t.Errorf("the shard has no owner: %t", d.Lost(home))
+			}
+			if !d.Lost(home) && d.canTake(keyspace.Table(home), keyspace.Int(3)) {
+				t.Error("a rival gets the key that was locked after the copy")
 			}
 		})
 	}

@@ -164,16 +164,17 @@ func (e *etcd) put(shard int, s assignment) {
 }
 
 // swap is a node's write, on the condition that the record is still as that has seen it.
-func (e *etcd) swap(by *incarnation, shard int, r owner.Record) {
+func (e *etcd) swap(by *incarnation, shard int, r owner.Record, disks [2]string) {
 	s := e.shards[shard]
 	if s.Revision != r.Revision || by.ended {
 		return
 	}
 	if r.Mark.Stream != s.Mark.Stream || r.Mark.Alone != s.Mark.Alone {
-		s.holders = e.holdersOf(r)
+		s.holders = e.nodesOfMark(r, r.Owner, r.Standby)
 	}
 	if r.Mark.Log != s.Mark.Log {
-		s.disks = e.holdersOf(r)
+		s.disks = e.nodesOfMark(r, disks[:]...)
+		e.world.noteNamed(shard, r)
 	}
 	s.Record, s.Closure = r, ""
 	e.put(shard, s)

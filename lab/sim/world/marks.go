@@ -26,20 +26,30 @@ type keepers struct {
 // self is what n tells its core beside the record s.
 func (n *Node) self(shard int, s assignment) owner.Self {
 	isAtItsAddress := func(id string) bool { return id != "" && n.world.etcd.incarnations[id].node.Name == n.Name }
-	return owner.Self{ID: n.incarnation.id, Holder: s.mark().names(n), Saved: n.shards[shard].saved, Stopping: n.stopping,
+	return owner.Self{ID: n.incarnation.id, Holder: s.mark().names(n), Saved: n.shards[shard].saved, Stopping: n.stopping, Spares: n.spares(),
 		Named: slices.ContainsFunc([]string{s.Owner, s.Standby, s.Candidate, s.Next}, isAtItsAddress)}
 }
 
 func (s assignment) mark() mark { return mark{s.Mark, s.holders, s.disks} }
 
-// holdersOf returns those of a mark that is written with r.
-func (e *etcd) holdersOf(r owner.Record) (holders [2]*Node) {
-	for i, id := range []string{r.Owner, r.Standby} {
+// nodesOfMark returns the nodes of these incarnations, unless r has no mark.
+func (e *etcd) nodesOfMark(r owner.Record, ids ...string) (nodes [2]*Node) {
+	for i, id := range ids {
 		if id != "" && r.Mark.IsSet() {
-			holders[i] = e.incarnations[id].node
+			nodes[i] = e.incarnations[id].node
 		}
 	}
-	return holders
+	return nodes
+}
+
+// spares returns the other members that n knows of.
+func (n *Node) spares() (ids []string) {
+	for _, in := range n.placement.members {
+		if in.node.machine != n.machine {
+			ids = append(ids, in.id)
+		}
+	}
+	return ids
 }
 
 // pollKeepersEvery is a little longer than a disk's sync.

@@ -208,6 +208,7 @@ func (n *Node) follow(p placement) {
 	if p.revision < n.placement.revision {
 		return
 	}
+	hasOtherSpares := !slices.Equal(p.members, n.placement.members)
 	n.placement = p
 	n.grantee.Follow(p.list, p.coordinators, p.setting)
 	var routes []*wire.Route
@@ -222,7 +223,7 @@ func (n *Node) follow(p placement) {
 	}
 	n.Owner.SetRoutes(routes)
 	for shard, s := range p.shards {
-		if steered := n.shards[shard].steered; s.Revision != steered.Revision || p.closure != steered.Closure {
+		if steered := n.shards[shard].steered; s.Revision != steered.Revision || p.closure != steered.Closure || hasOtherSpares && s.owner == n.incarnation && s.Mark.IsSet() {
 			n.stir(shard)
 		}
 	}

@@ -97,7 +97,7 @@ func (n *Node) write(shard int, order owner.Order) {
 		w.Logf("%s says of shard %d: %s", n.Name, shard, order.Why)
 	}
 	w.etcd.request(n, func() func() {
-		w.etcd.swap(in, shard, *order.Write)
+		w.etcd.swap(in, shard, *order.Write, order.Disks)
 		return func() {}
 	})
 	n.After(rewriteAfter, func() {

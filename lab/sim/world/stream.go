@@ -91,6 +91,7 @@ func (st *stream) takeLogBatch(batch *wire.Changes) {
 func (st *stream) takeAck(b []byte) {
 	if n, ack := st.from, new(wire.Ack); len(b) > 0 {
 		must(0, ack.UnmarshalVT(b))
+		ack.From = st.to.id
 		n.touch(st.shard)
 		if isLog := n.world.logs[logID{st.shard, ack.Stream}] != nil; !isLog {
 			st.owedSince = 0

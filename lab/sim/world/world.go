@@ -83,6 +83,7 @@ type World struct {
 	feeds    []*feed
 	dialled  int
 	started  []*Node
+	lone     map[logID]bool                // the logs that were named with two holders and one disk
 	disks    []*disk                       // by machine
 	logs     map[logID]map[int]folderState // likewise
 
@@ -92,7 +93,7 @@ type World struct {
 // New starts a cluster with no clients.
 func New(config Config, random *rand.Rand, observer Observer) *World {
 	w := &World{Config: config, Rand: random, observer: observer, Nodes: make([]*Node, config.Nodes)}
-	w.disks, w.logs = make([]*disk, config.Nodes), map[logID]map[int]folderState{}
+	w.disks, w.logs, w.lone = make([]*disk, config.Nodes), map[logID]map[int]folderState{}, map[logID]bool{}
 	w.etcd.start(w)
 	for i := range w.Nodes {
 		w.startNode(i)
