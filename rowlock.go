@@ -156,7 +156,7 @@ var (
 	// ErrAborted means that the transaction has lost locks, or is about to. It must not commit.
 	ErrAborted = holder.ErrAborted
 	// ErrLimit means that a call would pass a table's exact limit, a node's lock memory, or one of the fixed limits in rule 11 of
-	// docs/contract.md, such as the 4,096 tables that a transaction may use in one shard. It changed nothing.
+	// docs/internals/rules.md, such as the 4,096 tables that a transaction may use in one shard. It changed nothing.
 	ErrLimit = holder.ErrLimit
 	// ErrConflict means that TryLock or TryLockRange would have had to wait. It comes as a *BlockedError.
 	ErrConflict = holder.ErrConflict

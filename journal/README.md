@@ -8,7 +8,7 @@ Figures here are those that the decision was made on, often from a busy machine.
 
 ## Where to begin
 
-Read [the architecture](../docs/architecture.md) first. The core has been written three times, and these are the key decisions of the third, which is the present one.
+Read [the architecture](../docs/internals/architecture.md) first. The core has been written three times, and these are the key decisions of the third, which is the present one.
 
 | decision | start with | then |
 | --- | --- | --- |
@@ -297,7 +297,7 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 
 ## Older words
 
-The [glossary](../docs/glossary.md) defines the present ones.
+The [glossary](../docs/internals/glossary.md) defines the present ones.
 
 | then | now |
 | --- | --- |

@@ -43,7 +43,7 @@ A starved node asks for a lease of 1.2 to 3 s, and its failover waits for that. 
 
 ## On separate machines
 
-282f5560 ran with 995 owners on 199 one-core machines, and five two-core coordinators. [docs/scale.md](../docs/scale.md#1000-nodes) has the times.
+282f5560 ran with 995 owners on 199 one-core machines, and five two-core coordinators. [The manual](../docs/performance.md#on-many-machines) has the times.
 
 - Only the 40 nodes that were struck were found overdue. Twenty paused owners took 1.35 s to replace. Four were found after 0.8 s, and the rest over a second after the pause.
 - All 457 other lapses came within 9 s of the placement, when every owner named its standby, and one coordinator was without a leader. The 1,431 handshakes that were cut off mostly followed that.

@@ -18,7 +18,7 @@ runs it, and reads every change to a checker or a fault test. A run that fails i
 
 A *scene* is a script with one right outcome, played again and again among the random transactions. Those marked † need `--crowds`.
 
-| promise | [rules](../docs/contract.md) | check |
+| promise | [rules](../docs/internals/rules.md) | check |
 | --- | --- | --- |
 | no conflicting holds, gaps included, for as long as `Err`, `HeldUntil`, `Validate` or `trust_ms` says; across a restore too | 1, 15, 17 to 19 | exclusion |
 | upgrades; a call is granted whole; calls may be concurrent | 1 to 3 | scene upgrade; all random transactions |

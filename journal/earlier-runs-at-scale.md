@@ -4,7 +4,7 @@
 - **Options.** Give every owner one core, or give the busiest shards larger machines.
 - **Choice.** Both were measured, at several commits. This file keeps those runs as they were reported.
 - **Deciding number.** At 40,000 transactions a second none failed when the busiest owners had four cores, and a third were refused when every owner had one.
-- **Status.** It is history. [docs/scale.md](../docs/scale.md) says what is true now.
+- **Status.** It is history. [The manual](../docs/performance.md#on-many-machines) says what is true now.
 
 *The code of what lost.* Each run names its commit.
 

@@ -2,7 +2,7 @@
 
 - **Problem.** Two of seven nodes lost their network for 1.2 s, and rivals were granted 4 of 64 prepared rows. When three of five coordinators restarted they got all 64, though every owner kept running.
 - **Options.** A mark that names two holders; one bit and a survey for the newest copy; the locks in etcd or at the keepers; a log on each holder's disk.
-- **Choice.** The mark. [The architecture](../docs/architecture.md#prepared-transactions) has its rules. If no holder is left, the shard grants nothing until [a database has recovered](../docs/operations.md#recover-prepared-locks).
+- **Choice.** The mark. [The architecture](../docs/internals/architecture.md#prepared-transactions) has its rules. If no holder is left, the shard grants nothing until [a database has recovered](../docs/operations.md#recover-prepared-locks).
 - **Deciding number.** In both faults rivals now get 0 of 64, and all 64 are attached with no operator. A shard's first `Prepare` takes 20 ms instead of 1.3, and later ones cost what they did.
 - **Status.** It stands. [The log on disk](the-log-of-prepared-locks.md) has since been built.
 

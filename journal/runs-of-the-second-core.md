@@ -143,7 +143,7 @@ While those 50,000 waiters were being woken, bystanders had a p99 of 93 ms (51 t
 
 On older code, [300,000 transactions that had yielded](earlier-runs-on-one-machine.md#on-a-rough-night) for five minutes in one process raised the others' p99 by 2.3 times, and took 36 s to come back.
 
-[A failover](#a-failover) misses some targets too, and so do [separate machines](../docs/scale.md).
+[A failover](#a-failover) misses some targets too, and so do [separate machines](../docs/performance.md#on-many-machines).
 The cost of TLS, the choice of budget and when to shard a table were [measured on older code](earlier-runs-on-one-machine.md#tls-and-the-console) only. `rowlock-lab compare --help` lists their suites.
 
 ## A failover

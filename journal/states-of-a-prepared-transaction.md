@@ -2,7 +2,7 @@
 
 - **Problem.** Model-run checks found over a dozen bugs where `Prepare`, `Attach`, `Release`, a kill, a lost client and a promotion met. Two freed locks that a client relied on.
 - **Options.** Have owners remember what they have refused and whom they have overtaken, or order each race at the name's home and have requests say which transaction they mean.
-- **Choice.** The second. [The architecture](../docs/architecture.md#prepared-transactions) has the states, and what each event does in them.
+- **Choice.** The second. [The architecture](../docs/internals/architecture.md#prepared-transactions) has the states, and what each event does in them.
 - **Deciding number.** None was timed. It costs one more round trip in `Prepare`, or two if it has no locks in its home, and keeps nothing at an owner for a branch that is gone.
 - **Status.** It stands. It reverses two choices of [the first design](prepared-transactions.md): that only the client waits out the earlier trust, and that remains are killed by their id.
 

@@ -4,7 +4,7 @@
 - **Options.** More credit; writes in slots of the clock, so that they share the tunnel's packets; or spare nodes that bundle a busy owner's links.
 - **Choice.** The last. Package `relays` has the rules.
 - **Deciding number.** With 20 batched links in place of 200, none was refused and the p99 was 42 ms. The echo had 142.
-- **Status.** It stands. [docs/scale.md](../docs/scale.md) has the figures of the long run.
+- **Status.** It stands. `git show 2394c0eb:docs/scale.md` has the figures of the long run.
 
 *The code of what lost.* Slots, urgent writes and the wider credit are [a patch](figures/writes-in-slots.patch) of d3994915. Trying to do without relays is the parent of 282f5560.
 
@@ -69,7 +69,7 @@ An owner that was crowded by a passing cause thus keeps its relays. So a batch l
 
 ## The long runs
 
-The figures in docs/scale.md are of b8dede81. An earlier night of 15 minutes at 4e9a642a also had no false failover, but its clients' results were lost with their machines.
+The figures in that page are of b8dede81. An earlier night of 15 minutes at 4e9a642a also had no false failover, but its clients' results were lost with their machines.
 
 Three days of 10 s ran at 984aede0, on 21 nodes with no fault. In each, the host took over half of the CPU of two client machines.
 

@@ -13,7 +13,7 @@ One machine cannot say, since its packets cost a tenth as much and all its proce
 
 ## The run
 
-This is the brief's full size: 200 one-core nodes, five of them coordinators, and 200 clients on 20 three-core machines. It is one model-run night of 200 s, by the commands of [docs/scale.md](../docs/scale.md).
+This is the brief's full size: 200 one-core nodes, five of them coordinators, and 200 clients on 20 three-core machines. It is one model-run night of 200 s, by the commands of [the manual](../docs/performance.md#on-many-machines).
 The machines are virtual, and their traffic passes through a tunnel on their own cores. `rowlock bench` prints the parts of a bystander's time. The machines' shares are the differences of `/proc/stat` and of each process's counters, from second 10 to second 180.
 
 | | half | 90% | the last, or the slowest 1% | the limit, and how it was counted | where the time went, up to the 90% | why the last were last |

@@ -1,6 +1,6 @@
 //go:build unix && contract
 
-// Package contract tests that a program outside this module can use rowlock by what docs/contract.md names, and nothing else.
+// Package contract tests that a program outside this module can use rowlock by what docs/internals/rules.md names, and nothing else.
 package contract
 
 import (

@@ -48,7 +48,7 @@ const (
 
 var modeNames = [5]string{"KEY_SHARE", "SHARED", "INCREMENT", "NO_KEY_UPDATE", "EXCLUSIVE"}
 
-// conflicts is the table of docs/contract.md.
+// conflicts is the table of docs/internals/rules.md.
 var conflicts = [5]string{"....x", "..xxx", ".x.xx", ".xxxx", "xxxxx"}
 
 func conflict(a, b int) bool { return conflicts[a][b] == 'x' }
