@@ -70,3 +70,8 @@ The machines' shares were as before: an owner computed for 4% of the time, sent 
 
 The busiest shard moved four times in 70 s, because its owners were taken for [sick](sick-nodes.md). Two of them lost under 7% of their cores. Each move cost 5 to 8 s in which a tenth to a fifth of all transactions were refused.
 From second 60 on its hottest key was also over its capacity. fb7f7642 asks for more evidence before a busy shard moves. **That has not run at this size.** [The quick lease](the-quick-lease.md) has the answer to the second question.
+
+## The question for a third night
+
+Does the busiest shard stay with a healthy owner since fb7f7642? And among 200 machines under load, how soon does an owner that loses 5% of its packets give up its shard, and what does the kill of the busiest owner cost?
+One machine cannot say, because its nodes all have the same network and the same host.
