@@ -4,7 +4,7 @@
 - **Options.** Give busy machines less to do, shorten a tail, or change how machines wait for each other.
 - **Choice.** Send fewer packets, and take shards from slow machines. The lock table and the disk need no work for this load.
 - **Deciding number.** 97% of a typical bystander's time is spent between its client and an owner, where the owner's own work takes 0.07 ms of each call's 4.8.
-- **Status.** The table describes 4be081d1, and a second night on busier hosts went far worse. Repeat the run after each large change.
+- **Status.** The table describes 4be081d1. Two later nights on busier hosts went far worse. Repeat the run after each large change.
 
 ## The question for separate machines
 
@@ -75,3 +75,20 @@ From second 60 on its hottest key was also over its capacity. fb7f7642 asks for 
 
 Does the busiest shard stay with a healthy owner since fb7f7642? And among 200 machines under load, how soon does an owner that loses 5% of its packets give up its shard, and what does the kill of the busiest owner cost?
 One machine cannot say, because its nodes all have the same network and the same host.
+
+## The third night, at 2394c0eb
+
+The shape was that of the second, and the hosts were busier again: they took a median of 10% of a node's core, and 21% from one node in ten. Both runs are model-run, and single.
+
+| | half | the slowest 1% | where the quickest 90% spent their time | why the last were last |
+| --- | --- | --- | --- | --- |
+| a bystander, in the full night of 200 s | 22.5 ms | 0.85% failed. The slowest 1% of the rest took 16.5 s: 9.5 queued, 7.0 under way | 28.3 ms: 27.0 under way, 0.9 begun late, 0.5 queued | 94% of them were slowest in the two busiest tables |
+| the same for 85 s with `--key-skew 0.5`, through both faults | 19.5 ms | p99 553 ms; 0.08% failed | 21.7 ms: 21.0 under way, 0.6 begun late, 0.05 queued | 83% in the busiest table, whose owner was killed |
+
+- **The busiest shard stayed,** though its owner lost 12% of its core. Both settlements finished. In six minutes 26 nodes were found sick, of which 23 had lost 10% or more, and the second busiest shard moved once.
+- **The hottest key was over its capacity,** since a call took 10 ms. That made the tail of the full night, as it did in the first.
+- **Three quarters of the failures came in two bursts,** at seconds 103 and 132. In each, most client machines dialled the busiest owner afresh, and it then refused calls for 5 to 10 s. Its log shows no change of relays. Why they dialled is not traced.
+- **An owner that lost 5% of its packets kept its shard for 12 s,** against a goal of 5. It had relays, so it needed verdicts for 8 s. That is the price of fb7f7642. The p99 of those seconds, 75 to 250 ms, was no worse than that of the seconds before.
+- **The kill of the busiest owner cost four seconds.** Its standby was promoted at once, had its first relays 1.3 s later, and refused 2,900 calls meanwhile. `night` does not repeat those, as `Run` would.
+
+*A wrong guess:* that the second night's refusals all came from its moves. A crowded owner also refuses whenever its clients all dial it at once, whatever the reason.
