@@ -157,11 +157,12 @@ func TestCallsForAnAbsentShardLeaveTheOthersTheirRoom(t *testing.T) {
 	}
 }
 
-// They are more than may be pending, so they come in two bursts. A node that is short of CPU may refuse some of a burst on
-// their way to it (rule 11.5), and those begin again. The client may refuse none, and once they all wait nor may the node.
+// They are more than may be pending, so they come in bursts. Each is so small that even a starved process begins it within
+// the 11 s that rule 11.8 allows. A node that is short of CPU may refuse some of a burst on their way to it (rule 11.5), and those begin again.
+// The client may refuse none, and once they all wait nor may the node.
 func TestCallersThatWaitForLocksAreNoOverload(t *testing.T) {
 	suite.Long(t)
-	const burst = 66_000
+	const bursts, burst = 12, 11_000
 	cluster := localtest.Start(t, local.Config{})
 	c, table := dial(t, cluster, rowlock.WithLease(time.Minute), rowlock.WithBurst(110_000)), newTable()
 	holder := dial(t, cluster, rowlock.WithLease(time.Minute)).Begin()
@@ -170,7 +171,7 @@ func TestCallersThatWaitForLocksAreNoOverload(t *testing.T) {
 	wantErr(t, holder.Prepare(soon(t), "holder"), nil) // so many goroutines can stop this process, and no lease then keeps the lock (rule 12.6)
 	var callers sync.WaitGroup
 	var failure atomic.Pointer[error]
-	for round := range int64(2) {
+	for round := range int64(bursts) {
 		for key := range int64(burst) {
 			callers.Go(func() {
 				for {

@@ -210,12 +210,16 @@ func TestACycleThatATimeoutHasOpenedHasNoVictim(t *testing.T) {
 	p, q, a, b, _, _ := scene(t)
 	lock(t, a, p, x, 1)
 	lock(t, b, q, x, 1)
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	_, err := a.Lock(ctx, q, x, rowlock.Int(1))
-	wantErr(t, err, context.DeadlineExceeded)
+	// A call waits until its owner hears of the timeout (rule 13.2). The error names a holder only once it has (rule 5.4).
+	eventually(t, "the owner confirms a withdrawal", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		_, err := a.Lock(ctx, q, x, rowlock.Int(1))
+		wantErr(t, err, context.DeadlineExceeded)
+		return errors.As(err, new(*rowlock.BlockedError))
+	})
 	wantWaiting(t, start(t, b, p, x, 1))
-	wantErr(t, a.Err(), nil)
+	wantErr(t, a.Validate(soon(t)), nil) // Err would report the doubt that follows any stall
 }
 
 func TestACycleOfQueueOrderIsResolvedByPassing(t *testing.T) {

@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 
 	"rowlock"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/wire"
 	"rowlock/internal/node/api"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
@@ -147,28 +149,40 @@ func TestALongLeaseIsInDoubtUntilTheOwnerSpeaks(t *testing.T) {
 	wantFree(t, other, table, 2)
 }
 
+// A rival that waits can end a silent client's locks before their lease does (rule 12.6), and that client is then only in doubt.
+// A rival that keeps trying makes nobody awaited. It gets the lock when the lease is over, and by then Done must be closed.
 func TestALostLockIsReportedUnderEveryLease(t *testing.T) {
 	t.Parallel()
 	for _, lease := range []time.Duration{500 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
-		t.Run(lease.String(), func(t *testing.T) {
-			t.Parallel()
-			var cable cable
-			c, table := dial(t, shared, cable.option(), rowlock.WithLease(lease)), newTable()
-			err := c.Run(t.Context(), func(_ context.Context, txn *rowlock.Txn) error {
-				lock(t, txn, table, x, 1)
-				cable.set(true)
-				lock(t, dial(t, shared).Begin(), table, x, 1)
-				select {
-				case <-txn.Done():
-				default:
-					t.Error("another has the lock, and Done is open")
-				}
-				cable.set(false)
-				wantErr(t, txn.Validate(soon(t)), rowlock.ErrAborted)
-				return nil
+		for name, waits := range map[string]bool{"the rival waits": true, "the rival keeps trying": false} {
+			t.Run(lease.String()+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				var cable cable
+				c, table, rival := dial(t, shared, cable.option(), rowlock.WithLease(lease)), newTable(), dial(t, shared).Begin()
+				err := c.Run(t.Context(), func(_ context.Context, txn *rowlock.Txn) error {
+					lock(t, txn, table, x, 1)
+					if cable.set(true); waits {
+						lock(t, rival, table, x, 1)
+					} else {
+						eventually(t, "the rival has the lock", func() bool {
+							_, err := rival.TryLock(soon(t), table, x, rowlock.Int(1))
+							return err == nil
+						})
+					}
+					select {
+					case <-txn.Done():
+					default:
+						if mayBeInDoubt := waits && lease > wire.LongestSilence; !mayBeInDoubt || txn.Err() == nil {
+							t.Errorf("another has the lock, Done is open, and Err is %v", txn.Err())
+						}
+					}
+					cable.set(false)
+					wantErr(t, txn.Validate(soon(t)), rowlock.ErrAborted)
+					return nil
+				})
+				wantErr(t, err, rowlock.ErrAborted)
 			})
-			wantErr(t, err, rowlock.ErrAborted)
-		})
+		}
 	}
 }
 
@@ -219,11 +233,11 @@ func tableOn(t *testing.T, cluster *local.Cluster, node string, on bool) rowlock
 	}
 }
 
-// slowFailover returns once the node has a lease of 2 s.
+// slowFailover returns once the node has a lease of 3 s, which is the longest.
 func slowFailover(t *testing.T, cluster *local.Cluster, node int) {
 	ctx, addr := soon(t), cluster.Seeds()[node]
-	_, err := api.Client{}.SetTable(ctx, addr, api.TableChange{Table: record.Default, LeaseMs: new(int64(2000))})
-	for stats := (api.Stats{}); err == nil && stats.LeaseMs < 1800; time.Sleep(10 * time.Millisecond) {
+	_, err := api.Client{}.SetTable(ctx, addr, api.TableChange{Table: record.Default, LeaseMs: new(int64(3000))})
+	for stats := (api.Stats{}); err == nil && stats.LeaseMs < 2700; time.Sleep(10 * time.Millisecond) {
 		stats, err = api.Client{}.Stats(ctx, addr)
 	}
 	wantErr(t, err, nil)
@@ -237,6 +251,7 @@ func TestALostOwnerAbortsOnlyThoseThatHeldLocksThere(t *testing.T) {
 			cluster := localtest.Start(t, local.Config{Nodes: 4, Shards: 8})
 			slowFailover(t, cluster, 3) // or the shard would be back before a call there gives up
 			c := dial(t, cluster)
+			stalledSince := watchForStalls(t, 3*wire.Tick) // a client does not count its own pauses against a shard
 			lost, kept := tableOn(t, cluster, "n3", true), tableOn(t, cluster, "n3", false)
 			there, elsewhere, newcomer := c.Begin(), c.Begin(), c.Begin()
 			before := lock(t, there, lost, x, 1)
@@ -244,14 +259,26 @@ func TestALostOwnerAbortsOnlyThoseThatHeldLocksThere(t *testing.T) {
 			wantErr(t, cluster.Signal(3, signal), nil)
 			time.Sleep(100 * time.Millisecond)
 
-			unavailable := start(t, elsewhere, lost, x, 2)
+			var giving sync.WaitGroup
+			defer giving.Wait()
+			giving.Go(func() {
+				began := time.Now()
+				_, err := elsewhere.Lock(soon(t), lost, x, rowlock.Int(2))
+				took := time.Since(began)
+				isLate, gaveUp := took > 1800*time.Millisecond, errors.Is(err, rowlock.ErrUnavailable)
+				if isLate && (gaveUp || err == nil) && stalledSince(began) {
+					t.Logf("after a stall, a holder's call ended after %v with %v", took, err)
+				} else if isLate || !gaveUp {
+					t.Errorf("a holder's call ended after %v with %v", took, err)
+				}
+			})
 			after := lock(t, newcomer, lost, x, 1)
 			wantErr(t, there.Err(), rowlock.ErrAborted)
 			if after.Fence <= before.Fence {
 				t.Fatalf("fence %d came after %d", after.Fence, before.Fence)
 			}
 			wantErr(t, there.Release(soon(t)), rowlock.ErrAborted)
-			wantOutcome(t, unavailable, rowlock.ErrUnavailable)
+			giving.Wait()
 			wantErr(t, elsewhere.Validate(soon(t)), nil)
 			release(t, elsewhere, newcomer)
 		})

@@ -73,3 +73,21 @@ Only the last changed a check. For a call that may be mirrored, the 1.5 s at fir
 That was looser than the rule. A run now records which owners etcd does not answer, and the time counts from when the call's own was last seen so. `lab/check/testdata/survival` has the cases.
 
 One scene of pgfence's `TestStamps` hung whenever the random order put it first. Its first transaction then pinned the database, and its second waited for that to commit. It now reads a row beforehand.
+
+## Five tests that a stall failed
+
+Crowded cores had not made these fail again. Stopping the test's process did, within a minute: `SIGSTOP` for 0.1 to 0.5 s, about once a second, with or without its nodes.
+In each case the product kept the contract, and the test claimed more. All five are in `clustertest`.
+
+| test | failed | cause | now |
+| --- | --- | --- | --- |
+| `TestALostLockIsReportedUnderEveryLease` | 16 of 40 | A waiter whose client misses a renewal counts as a holder. The silent client then loses its lock after 1.5 s, and is only in doubt (rule 12.6). | A rival that keeps trying must find `Done` closed. One that waits may find the client in doubt, if its lease is over 1.5 s. |
+| `TestASilentClientLosesJustTheLocks...` | 8 of 20 | The same. | That loss passes only if a stall of 50 ms was measured. The simulated world has the case without stalls. |
+| `TestALostOwnerAbortsOnlyThose...` | 5 of 40 | A client does not count its own pause against a shard, so the shard was back before the call gave up. | The lease is 3 s. The call must give up in 1.8 s, unless a stall of 60 ms was measured. |
+| `TestACycleThatATimeoutHasOpened...` | 2 of 20 | `Err` reported the doubt that follows a stall (rule 17.7). The test also did not wait for the owner to hear of the timeout (rule 13.2). | It uses `Validate`, and waits for a withdrawal that the owner has confirmed. |
+| `TestCallersThatWaitForLocksAreNoOverload` | 3 of 3, on a third of a core with `-race` | 66,000 callers took over 11 s to begin, which is a surge (rule 11.8). | The same 132,000 callers come in twelve bursts. |
+
+With stops of up to 0.4 s, the first four then passed 16 to 20 runs each, and the last passed 3 of 3 as starved as before.
+
+**A change of the product was weighed, and not made.** A waiter that holds nothing could count against a silent client only after 1.4 s without a word, and not after 0.3 s.
+That would spare a lock only where all its waiters hold nothing, and would add a third state to a wait's edges.
