@@ -12,7 +12,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | ids | what went wrong |
 | --- | --- |
 |  | [Ten thousand prepared payments a second overload three nodes](many-prepared-payments-overload-their-owners.md) |
-|  | [Many TLS clients in a process that lacks CPU redial without end](tls-clients-that-lack-cpu-redial-without-end.md) |
 |  | [Some sick nodes keep their shards, and some healthy ones lose them](some-sick-nodes-are-misjudged.md) |
 |  | [A call yields for its own part](a-call-yields-for-its-own-part.md) |
 |  | [Workers that back off can keep a surge going](workers-that-back-off-keep-a-surge-going.md) |
@@ -102,6 +101,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Many TLS clients in a process that lacked CPU redialled without end](tls-clients-that-lack-cpu-redial-without-end.md) |
 |  | [A flash sale stopped the whole ledger](a-flash-sale-stopped-everyone.md) |
 |  | [Attaches that were repeated overtook one another for ever](attaches-overtook-one-another-for-ever.md) |
 |  | [A relocked settlement was granted another transaction's undecided rows](a-relocked-settlement-got-undecided-rows.md) |

@@ -26,6 +26,8 @@ import (
 //     another is tried, or each would be replaced before the node had read anything from it.
 //  3. Once an attempt succeeds the others are given up.
 //
+// The clients of a process also share a bound on their handshakes (handshakes.go), which is waived likewise.
+//
 // Even while a lease may be saved, attempts are few if the old connection is sound. Most likely only the node's process is silent,
 // and those of hundreds of clients would cost a node that has paused for a second the rest of their leases. But it may be a proxy that
 // acknowledges, whose own connection is dead, and which accepts attempts that lead nowhere. So one is made when the longest break would be over,
@@ -64,6 +66,8 @@ type target struct {
 func (t *target) idle() bool { return len(t.pending) == 0 && t.open == 0 }
 
 type attempt struct {
+	addr     string
+	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	began    clock.Time
 	accepted clock.Time // 0 until the node's kernel has answered
@@ -167,11 +171,14 @@ func (c *conn) noteLosses(now clock.Time) {
 	}
 }
 
-// connect makes one attempt to reach addr, and if the holder wants the connection, reads it until it ends.
-func (d *Driver) connect(addr string) {
+// connect makes one attempt, and if the holder wants the connection, reads it until it ends.
+func (d *Driver) connect(own *attempt) {
 	defer d.answer.Send()
-	began := time.Now()
-	stream, err := d.attempt(addr)
+	addr, began := own.addr, time.Now()
+	stream, err := d.attempt(own)
+	if d.config.TLS != nil {
+		handshakes.remove(addr)
+	}
 	if err == nil {
 		c := &conn{driver: d, stream: stream, addr: addr}
 		d.use(c, began, func(h *holder.Holder, now clock.Time) *holder.Link {
@@ -205,12 +212,18 @@ func (d *Driver) use(c *conn, began time.Time, offer func(*holder.Holder, clock.
 	d.withUrgency(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
 }
 
-// attempt is open under rule 3.
-func (d *Driver) attempt(addr string) (*transport.Conn, error) {
-	ctx, cancel := context.WithCancelCause(d.ctx)
-	defer cancel(nil)
-	own := &attempt{cancel: cancel, began: clock.Now()}
+// begin returns a new attempt, which counts as under way until it has been made.
+func (d *Driver) begin(addr string) *attempt {
+	own := &attempt{addr: addr, began: clock.Now()}
+	own.ctx, own.cancel = context.WithCancelCause(d.ctx)
 	d.attempts.with(addr, func(t *target) { t.pending[own] = struct{}{} })
+	return own
+}
+
+// attempt is open under rule 3.
+func (d *Driver) attempt(own *attempt) (*transport.Conn, error) {
+	defer own.cancel(nil)
+	ctx, addr := own.ctx, own.addr
 	stream, err := d.open(ctx, addr, func() { d.attempts.with(addr, func(*target) { own.accepted = clock.Now() }) })
 	d.attempts.with(addr, func(t *target) {
 		delete(t.pending, own)

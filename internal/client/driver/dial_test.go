@@ -30,7 +30,7 @@ func TestAClientDoesNotAddToAQueueOfHandshakes(t *testing.T) {
 	queue := func() (node net.Conn, first []byte, outcome chan error) {
 		first, outcome = make([]byte, 1), make(chan error, 1)
 		go func() {
-			_, err := d.attempt(addr)
+			_, err := d.attempt(d.begin(addr))
 			outcome <- err
 		}()
 		node = <-accepted
@@ -182,7 +182,7 @@ func TestAddressesThatAreOutOfUseAreForgotten(t *testing.T) {
 	d.attempts.with("connected", func(t *target) { t.open++ })
 	d.attempts.with("dialled", func(t *target) { t.pending[new(attempt)] = struct{}{} })
 	for port := range 100 {
-		_, _ = d.attempt(fmt.Sprint("node:", port))
+		_, _ = d.attempt(d.begin(fmt.Sprint("node:", port)))
 	}
 	if got, want := slices.Sorted(maps.Keys(d.attempts.byAddr)), []string{"connected", "dialled", "node:99"}; !slices.Equal(got, want) {
 		t.Errorf("it remembers %v, and should remember %v", got, want)
