@@ -17,7 +17,7 @@ func init() {
 		held := func(ctx context.Context, keys []Key) bool {
 			return g.txn.lostNothing(ctx) && g.txn.log.Kept(g.call, g.table, keys)
 		}
-		return grants.Origin{Table: g.table, Mode: g.mode, Shards: g.shards, Began: g.txn.born, Log: &g.txn.log, Held: held}, true
+		return grants.Origin{Table: g.table, Mode: g.mode, Shards: g.shards, Fences: g.fences, Began: g.txn.born, Log: &g.txn.log, Held: held}, true
 	}
 	grants.HoldsAllUsed = func(ctx context.Context, txn any) bool {
 		t := txn.(*Txn)

@@ -71,7 +71,7 @@ type Range = keyspace.Range
 type Table = keyspace.Table
 
 // Sharded returns a table that spreads its keys over all shards, for traffic that one owner cannot carry.
-// It takes no ranges, except by LockTable, and is never coarsened. It is a different table from Table(id).
+// It is never coarsened, and a range there asks every shard. It is a different table from Table(id).
 //
 // Tables are whole by default because of those limits, and because a call of many keys then needs one owner. On older code and
 // four nodes, sharding took transactions of one key from 38,000 a second to 156,000, and those of 1 to 30 keys from 37,000 down to
@@ -121,7 +121,7 @@ type Grant struct {
 	// RangeModes has the mode of each of Ranges: NoKeyUpdate or Exclusive.
 	RangeModes []Mode
 	// Entries is what it retains in the table: one for a key, and two for a range. Keys inside a range that was asked for
-	// may count until the transaction's next call in that table.
+	// may count until the transaction's next call in that table and their shard.
 	Entries int
 	// Budget is the one that applied to this call. An adaptive budget is 16,000,000, or 10,000 for a call at which it has fallen.
 	// It can be 0 for a call of no keys.
@@ -140,7 +140,7 @@ type Grant struct {
 	call   grants.Span // in txn
 }
 
-// FenceOf returns the fence for k, which must be one of the keys granted.
+// FenceOf returns the fence for k, which must be one of the keys granted, or lie in the range granted.
 func (g Grant) FenceOf(k Key) int64 {
 	if g.fences == nil {
 		return g.Fence

@@ -19,7 +19,7 @@ import (
 // left trusts them. RollbackTo and Unlock likewise abort and wait out the workers that have asked for locks since the savepoint.
 //
 // It differs from another transaction in these ways. Savepoint takes a round trip. A call with over 1 MiB of keys fails with ErrLimit.
-// A call that is given up while the node is silent may keep its locks until the end. LockTable has no fences on a sharded table.
+// A call that is given up while the node is silent may keep its locks until the end.
 // WithRetryOf counts only an earlier shared transaction.
 func (c *Client) BeginShared(ctx context.Context, opts ...TxnOption) (txn *Txn, token string, err error) {
 	t := c.Begin(append([]TxnOption{func(t *Txn) { t.shared = new(sharedTxn) }}, opts...)...)

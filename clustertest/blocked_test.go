@@ -97,9 +97,7 @@ func TestBadPrefixesAndRangesChangeNothing(t *testing.T) {
 	invalid := func(_ rowlock.Grant, err error) { t.Helper(); wantErr(t, err, rowlock.ErrInvalid) }
 	invalid(txn.LockPrefix(soon(t), table, rowlock.Exclusive, long))
 	invalid(txn.LockPrefix(soon(t), table, 0, long[:1]))
-	invalid(txn.LockPrefix(soon(t), rowlock.Sharded(uint64(table)), rowlock.Exclusive, nil))
 	invalid(txn.TryLockRange(soon(t), table, rowlock.Exclusive, rowlock.Int(2), rowlock.Int(1)))
-	invalid(txn.TryLockRange(soon(t), rowlock.Sharded(uint64(table)), rowlock.Exclusive, rowlock.Int(1), rowlock.Int(2)))
 	if wantFree(t, c, table, 1, 2); slices.Contains(long, 0xff) {
 		t.Error("the caller's bytes have been changed")
 	}

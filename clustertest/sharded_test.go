@@ -29,13 +29,11 @@ func heldOf(t testing.TB, c *rowlock.Client, table rowlock.Table, keys []int64) 
 	return held
 }
 
-func TestAShardedTableIsItsOwnAndTakesNoRanges(t *testing.T) {
+func TestAShardedTableIsItsOwn(t *testing.T) {
 	t.Parallel()
 	c, table := dial(t, shared), newTable()
 	sharded, a := rowlock.Sharded(uint64(table)), c.Begin()
 	lock(t, a, sharded, rowlock.Exclusive, 1, 3)
-	_, err := a.LockRange(soon(t), sharded, rowlock.Shared, rowlock.Int(1), rowlock.Int(3))
-	wantErr(t, err, rowlock.ErrInvalid)
 	wantHeld(t, c, sharded, 1, 3)
 	wantFree(t, c, sharded, 2)
 	wantFree(t, c, table, 1, 3)

@@ -153,9 +153,8 @@ func TestSharedCallsAnswerAsOthersDo(t *testing.T) {
 	_, tooLong := w.Lock(ctx, table, x, rowlock.Bytes(make([]byte, 4097)))
 	_, noMode := w.Lock(ctx, table, 9, rowlock.Int(1))
 	_, inverted := w.LockRange(ctx, table, x, rowlock.Int(9), rowlock.Int(8))
-	_, noRanges := w.LockRange(ctx, spread, x, rowlock.Int(1), rowlock.Int(2))
 	_, noToken := c.Join(ctx, "nonsense")
-	for _, err := range []error{tooLong, noMode, inverted, noRanges, noToken,
+	for _, err := range []error{tooLong, noMode, inverted, noToken,
 		w.RollbackTo(ctx, w.Savepoint()), w.Unlock(ctx, w.Savepoint(), table, rowlock.Int(3)), w.Prepare(ctx, "by a worker")} {
 		wantErr(t, err, rowlock.ErrInvalid)
 	}

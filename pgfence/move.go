@@ -11,12 +11,13 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"rowlock"
+	"rowlock/internal/client/grants"
 )
 
 // ErrMoved is the error of a Read or an Increment whose row [Table.Move] has given to another lock table. Nothing was changed.
 var ErrMoved = errors.New("pgfence: the row has moved to another lock table")
 
-// Move gives the rows whose lock keys are in keys to another lock table, as when the bounds of partitions change: see docs/scale.md.
+// Move gives the rows whose lock keys are in keys to another lock table, as when a table becomes sharded, or the bounds of partitions change.
 // Fences of two tables cannot be compared, so use the grants of from until they fail with [ErrMoved], and only then those of to.
 // It changes no row, and it holds for all guarded tables that share t's schema of functions. Calling it again is harmless.
 //
@@ -52,13 +53,27 @@ func (t Table[ID]) Move(ctx context.Context, db Beginner, client *rowlock.Client
 			if err != nil {
 				return err
 			}
-			m := move{From: from, To: to, Lo: keys.Lo.Append(nil), Hi: keys.Hi.Append(nil), Since: entered.Fence}
-			m.Offset = max(left.Fence+earlier.offsetIn(from, keys)-entered.Fence, earlier.offsetIn(to, keys))
+			m := move{From: from, To: to, Lo: keys.Lo.Append(nil), Hi: keys.Hi.Append(nil), Since: entered.Fence, SinceIn: shardFences(entered)}
+			m.Offset = max(highestFence(left)+earlier.offsetIn(from, keys)-entered.Fence, earlier.offsetIn(to, keys))
 			text, _ := json.Marshal(append(earlier, m)) // none of its types can fail
 			_, err = tx.Exec(ctx, "select "+l.home+"rowlock_set_moves($1, $2::text::jsonb)", left.Cluster, string(text))
 			return err
 		})
 	})
+}
+
+// shardFences returns nil unless the grant is of a sharded table. Its Fence is then the lowest of these.
+func shardFences(grant rowlock.Grant) map[int]int64 {
+	origin, _ := grants.OriginOf(grant)
+	return origin.Fences
+}
+
+func highestFence(grant rowlock.Grant) int64 {
+	highest := grant.Fence
+	for _, fence := range shardFences(grant) {
+		highest = max(highest, fence)
+	}
+	return highest
 }
 
 // A Beginner is a pgx pool or connection.
@@ -75,6 +90,13 @@ type move struct {
 	Hi     []byte        `json:"hi"`
 	Since  int64         `json:"since"`
 	Offset int64         `json:"offset"`
+	// If To is sharded, each shard has its own Since. A new pin sets Since to 0, and these are then void.
+	SinceIn map[int]int64 `json:"since_in,omitempty"`
+}
+
+// predates reports whether a fence that a shard of To has given is from before the move.
+func (m move) predates(fence int64, shard int) bool {
+	return m.Since != 0 && fence < max(m.Since, m.SinceIn[shard])
 }
 
 func (m move) keys() rowlock.Range {
@@ -117,7 +139,7 @@ func (s *Stamp[ID]) applyMoves() error {
 			if m.From == s.origin.Table {
 				return fmt.Errorf("%w: row %v of %s is now locked in table %v, and not in %v", ErrMoved, s.ids[i], s.table.Name, m.To, m.From)
 			}
-			if s.granted[i] < m.Since {
+			if m.predates(s.granted[i], s.locks.Rows[i].shard) {
 				return &pgconn.PgError{
 					Severity: "ERROR", Code: serializationFailure, ConstraintName: "rowlock_fence",
 					Message: "the lock has been lost: it is from before the row moved to its lock table",

@@ -61,6 +61,18 @@ func TestRowsMoveBetweenLockTables(t *testing.T) {
 			}
 			b.must(errors.Join(b.in(2).update("balance = 7", 1, 2, 3, 10), b.update("balance = 7", 11)))
 		},
+		"into a sharded table and out of it, whose shards have fences of their own": func(b bank) {
+			sharded, whole := b.in(rowlock.Sharded(1)), b.in(2)
+			sharded.runAhead() // in the shard of row 999 alone
+			b.exec("insert into accounts values (999, 0)")
+			early := sharded.grant(999)
+			b.must(errors.Join(b.update("balance = 1", 1, 2, 3, 999), b.move(1, sharded.table, 1, 999)))
+			b.must(sharded.update("balance = 2", 1, 2, 3))
+			b.wantStale(b.readAt(pgx.ReadCommitted, early, 999))
+			b.must(sharded.update("balance = 2", 999))
+			b.must(errors.Join(b.move(sharded.table, 2, 1, 999), whole.update("balance = 3", 1, 2, 3, 999)))
+			b.wantMoved(b.readAt(pgx.ReadCommitted, sharded.grant(1), 1))
+		},
 		"a snapshot from before the move stamps nothing": func(b bank) {
 			b.read(1)
 			tx := b.snapshot(pgx.RepeatableRead)

@@ -66,7 +66,7 @@ func (c *Checker) anticipateCoarsening(k *call) {
 func (c *Checker) checkRanges(k *call) {
 	h, reported := k.holding, k.answer.Ranges
 	if h.table.id.IsSharded() || k.undone {
-		return // the only range of a sharded table is a table lock, which was asked for
+		return // a sharded table has only ranges that were asked for, and those have their claims
 	}
 	if k.answer.Fence >= h.fence { // else a later grant's reply overtook this one
 		h.fence = k.answer.Fence
@@ -189,7 +189,7 @@ func (c *Checker) checkBound(k *call) {
 	}
 	all, written := map[keyspace.Key]bool{}, map[keyspace.Key]bool{}
 	for cl := range h.claims {
-		// Grants tell only of ranges in the writing modes, and of none on a sharded table. A key inside another may cost nothing.
+		// Grants tell only of ranges in the writing modes, and on a sharded table this checker does not take them in. A key inside another may cost nothing.
 		mayBeCovered := h.explicit != nil && (!cl.mode.Writes() || h.table.id.IsSharded())
 		if cl.kind == exact && cl.held() && !mayBeCovered && !h.covers(cl.span, cl.mode) {
 			all[cl.span.Lo] = true

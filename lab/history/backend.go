@@ -89,7 +89,7 @@ func (t goClient) grant(c Call, g rowlock.Grant) Grant {
 	for _, key := range c.Keys {
 		note(key)
 	}
-	// The client tells a fence only by key, so for a table lock some key of each shard must be found.
+	// The client tells a fence only by key, so for a range some key of each shard must be found.
 	for n := int64(0); c.Range != nil && len(grant.Fences) < t.shards; n++ {
 		note(keyspace.Int(n))
 	}

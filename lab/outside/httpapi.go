@@ -252,7 +252,7 @@ func (h *httpTxn) do(t *txn, call int, a Ask) Result {
 		q.method, q.body["requests"] = "LockAll", reqs
 	case "range":
 		r := a.Reqs[0]
-		q = request{method: "LockRange", body: object{"table": r.Table, "mode": modeNames[r.Mode], "lo": webKeyOf(r.Table, r.Lo), "hi": webKeyOf(r.Table, r.Hi)}}
+		q = request{method: "LockRange", body: object{"table": r.Table % sharded, "sharded": r.Table >= sharded, "mode": modeNames[r.Mode], "lo": webKeyOf(r.Table, r.Lo), "hi": webKeyOf(r.Table, r.Hi)}}
 	case "table":
 		q.method = "LockTable"
 		delete(q.body, "keys")

@@ -48,7 +48,7 @@ func (f *fuzzer) lockAsk(waits ...int64) Ask {
 			again.Keys = again.Keys[r.IntN(len(again.Keys)):]
 			a.Reqs = append(a.Reqs, again)
 		}
-	case p < 62 && q.Table < sharded:
+	case p < 62:
 		lo, hi := q.Keys[0], f.key(q.Table)
 		if f.narrow {
 			hi = lo + r.Int64N(4)

@@ -164,12 +164,16 @@ func must(err error) {
 func (r *run) prepareKeys(c *call) error {
 	q, keys := r.drawRequest(c)
 	tb := r.tables[q.table]
+	for shard := 0; c.isRange() && tb.id.IsSharded() && shard < r.Shards; shard++ {
+		r.dependOn(c.txn, shard)
+		c.spans = shard > 0
+	}
 	switch {
-	case c.op == lockPrefix && !tb.id.IsSharded():
+	case c.op == lockPrefix:
 		ends := keyspace.Prefix(keys[0].Append(nil)[:8])
 		q.keys = spanOf(ends)
 		return c.SetRange(r.Shards, tb.id, q.mode, ends.Lo, ends.Hi)
-	case (c.op == lockRange || c.op == tryLockRange) && !tb.id.IsSharded():
+	case c.op == lockRange || c.op == tryLockRange:
 		lo := r.Rand.IntN(len(tb.keys))
 		ends := keyspace.Range{Lo: tb.keys[lo], Hi: tb.keys[min(lo+r.Rand.IntN(8), len(tb.keys)-1)]}
 		q.keys = spanOf(ends)
@@ -179,10 +183,6 @@ func (r *run) prepareKeys(c *call) error {
 		return c.SetRange(r.Shards, tb.id, q.mode, ends.Lo, ends.Hi)
 	case c.op == lockTable:
 		q.keys = span(0, 63)
-		for shard := 0; tb.id.IsSharded() && shard < r.Shards; shard++ {
-			r.dependOn(c.txn, shard)
-			c.spans = shard > 0
-		}
 		return c.SetTable(r.Shards, tb.id, q.mode)
 	case c.op == unlock:
 		c.requests, c.frees, c.savepoint = nil, q, oneOf(r.Rand, c.txn.savepoints...)

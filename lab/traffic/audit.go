@@ -251,9 +251,6 @@ func randomCall(dice *rand.Rand, table keyspace.Table) call {
 	for range 1 + dice.IntN(5) {
 		keys |= of(base + dice.IntN(14))
 	}
-	if kind == ranged && table.IsSharded() {
-		kind, keys = ordinary, of(base)
-	}
 	c := exclusive(table, keys)
 	if dice.IntN(8) == 0 && kind <= ordinary {
 		c.timeout = time.Duration(dice.IntN(3000)) * time.Microsecond

@@ -14,7 +14,7 @@ import (
 
 // crowdScenes are played only if asked for, because they more than double the load.
 var crowdScenes = []scene{
-	{"backlog", backlog}, {"upgraders", upgraders}, {"retry", retry}, {"outgrow", outgrow}, {"sharded limit", shardedLimit},
+	{"backlog", backlog}, {"upgraders", upgraders}, {"retry", retry}, {"outgrow", outgrow}, {"sharded limit", shardedLimit}, {"sharded range", shardedRange},
 	{"given back", givenBack}, {"recall", recall}, {"impatient run", impatientRun},
 }
 
@@ -157,6 +157,20 @@ func shardedLimit(s *stage) {
 	s.want(always, ask(a, exclusive(s.table, span(7, 8))), history.Limit)
 	s.lock(a, span(0, 7))
 	s.probe(always, writer, of(0, 7), of(8))
+}
+
+// Rules 6.3 and 10.1 on a sharded table: a range blocks just its own keys, counts as two, and goes with a rollback.
+func shardedRange(s *stage) {
+	s.table = keyspace.Sharded(uint64(s.table))
+	a := s.enter()
+	s.lock(a, span(0, budget-3))
+	sp := a.Savepoint()
+	s.must(ask(a, exclusive(s.table, of(20, 40)).asRange()))
+	s.probe(always, reader, of(20, 27, 33, 40), of(19, 41))
+	s.want(always, ask(a, exclusive(s.table, of(50))), history.Limit)
+	s.must(rollBack(a, sp))
+	s.probe(always, writer, of(0), of(20, 27, 33, 40))
+	s.lock(a, of(50, 51))
 }
 
 // Rule 14.2: the older one has locked more keys, but has given most of them back.

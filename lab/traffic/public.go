@@ -89,12 +89,12 @@ type reply struct {
 	Renewals               []struct{ TrustMs int64 }
 	Keys                   []jsonKey
 	Grant                  struct {
-		Fence     int64 `json:",string"`
-		Fences    []json.Number
-		Ranges    []struct{ Lo, Hi jsonKey }
-		Entries   int
-		WaitedMs  int64
-		Truncated bool
+		Fence               int64 `json:",string"`
+		Fences, ShardFences []json.Number
+		Ranges              []struct{ Lo, Hi jsonKey }
+		Entries             int
+		WaitedMs            int64
+		Truncated           bool
 	}
 	Details []struct {
 		Debug struct {
@@ -246,15 +246,15 @@ func (t *publicTxn) Do(ctx context.Context, c history.Call) (g history.Grant, _ 
 	for _, k := range c.Keys {
 		keys = append(keys, toJSON(k))
 	}
-	method, request := "Lock", object{"txn": t.handle, "table": c.Table &^ keyspace.Sharded(0), "rollbacks": t.rollbacks,
+	method, request := "Lock", object{"txn": t.handle, "table": c.Table &^ keyspace.Sharded(0), "sharded": c.Table.IsSharded(), "rollbacks": t.rollbacks,
 		"mode": map[keyspace.Mode]string{writer: "EXCLUSIVE", reader: "SHARED"}[c.Mode]}
 	switch {
 	case c.Range != nil:
 		method, request["lo"], request["hi"], request["noWait"] = "LockRange", toJSON(c.Range.Lo), toJSON(c.Range.Hi), c.NoWait
 	case c.Limit > 0:
-		method, request["limit"], request["keys"], request["sharded"] = "LockAvailable", c.Limit, keys, c.Table.IsSharded()
+		method, request["limit"], request["keys"] = "LockAvailable", c.Limit, keys
 	default:
-		request["noWait"], request["keys"], request["sharded"] = c.NoWait, keys, c.Table.IsSharded()
+		request["noWait"], request["keys"] = c.NoWait, keys
 	}
 	r, err := t.post(ctx, method, request)
 	if err != nil {
@@ -275,6 +275,9 @@ func (t *publicTxn) Do(ctx context.Context, c history.Call) (g history.Grant, _ 
 		g.Fences = map[int]int64{}
 		for i, key := range c.Keys {
 			g.Fences[c.Table.ShardOf(key, AuditShards)], _ = r.Grant.Fences[i].Int64()
+		}
+		for shard, fence := range r.Grant.ShardFences {
+			g.Fences[shard], _ = fence.Int64()
 		}
 	}
 	return g, nil

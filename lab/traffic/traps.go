@@ -193,9 +193,9 @@ func tangledCall(ctx context.Context, r *rand.Rand, txn *history.Txn, table keys
 		}
 	}
 	switch kind := r.IntN(12); {
-	case kind == 0 && !table.IsSharded():
+	case kind == 0:
 		_, _ = txn.Do(ctx, history.Call{Table: table, Mode: mode, Range: hull(keys), NoWait: r.IntN(4) == 0})
-	case kind == 3 && !table.IsSharded() && len(keys) == 1:
+	case kind == 3 && len(keys) == 1:
 		_, _ = txn.Do(ctx, history.Call{Table: table, Mode: mode, Range: new(keyspace.Prefix(keys[0].Append(nil)))})
 	case kind <= 2:
 		_, _ = txn.Do(ctx, history.Call{Table: table, Mode: mode, Keys: keys, NoWait: true})

@@ -113,15 +113,13 @@ export class Txn {
     return grantFrom((await this.#lock({ lockTable: { ...tableTo(table), mode } }, signal)).grants[0], 0);
   }
 
-  /** Locks every key from lo to hi, both included. Sharded tables take no ranges. */
-  async lockRange(table: number | bigint, mode: Mode, lo: Key, hi: Key, { noWait, signal }: LockOptions = {}): Promise<Grant> {
-    if (typeof table === 'object') throw new RowlockError('invalid', 'a sharded table takes no ranges');
+  /** Locks every key from lo to hi, both included. On a sharded table it brings no fence, like `lockTable`. */
+  async lockRange(table: Table, mode: Mode, lo: Key, hi: Key, { noWait, signal }: LockOptions = {}): Promise<Grant> {
     return grantFrom((await this.#lock({ lockRange: { ...tableTo(table), mode, lo: keyTo(lo), hi: keyTo(hi), noWait } }, signal)).grants[0], 0);
   }
 
   /** Locks the range of all keys that begin with prefix. */
-  async lockPrefix(table: number | bigint, mode: Mode, prefix: Uint8Array, { signal }: CallOptions = {}): Promise<Grant> {
-    if (typeof table === 'object') throw new RowlockError('invalid', 'a sharded table takes no ranges');
+  async lockPrefix(table: Table, mode: Mode, prefix: Uint8Array, { signal }: CallOptions = {}): Promise<Grant> {
     if (isInt(prefix)) throw new RowlockError('invalid', 'a prefix must be a Uint8Array');
     return grantFrom((await this.#lock({ lockPrefix: { ...tableTo(table), mode, prefix } }, signal)).grants[0], 0);
   }

@@ -15,8 +15,9 @@ type Origin struct {
 	Table  keyspace.Table
 	Mode   keyspace.Mode
 	Shards int
-	Began  clock.Time // its transaction
-	Log    *Log       // of its transaction
+	Fences map[int]int64 // by shard, in a sharded table
+	Began  clock.Time    // its transaction
+	Log    *Log          // of its transaction
 
 	// Held reports whether these keys are sure to have been held from the grant until this call. It waits if the transaction is in doubt.
 	Held func(context.Context, []keyspace.Key) bool

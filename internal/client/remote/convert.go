@@ -90,11 +90,17 @@ func grantOf(g *pb.Grant, granted holder.Request, shards int) holder.Grant {
 	for i, r := range g.Ranges[:min(len(g.Ranges), len(g.RangeModes))] {
 		grant.Ranges, grant.RangeModes = append(grant.Ranges, rangeOf(r)), append(grant.RangeModes, modeOf(g.RangeModes[i]))
 	}
-	for i, fence := range g.Fences[:min(len(g.Fences), len(granted.Keys))] {
-		if i == 0 {
+	note := func(shard int, fence int64) {
+		if grant.Fences == nil {
 			grant.Fence, grant.Fences = fence, map[int]int64{}
 		}
-		grant.Fence, grant.Fences[granted.Table.ShardOf(granted.Keys[i], shards)] = min(grant.Fence, fence), fence
+		grant.Fence, grant.Fences[shard] = min(grant.Fence, fence), fence
+	}
+	for i, fence := range g.Fences[:min(len(g.Fences), len(granted.Keys))] {
+		note(granted.Table.ShardOf(granted.Keys[i], shards), fence)
+	}
+	for shard, fence := range g.ShardFences {
+		note(shard, fence)
 	}
 	return grant
 }

@@ -127,11 +127,9 @@ func (call Call) command(timeoutMs uint32) (*pb.Command, error) {
 	case LockTable:
 		return &pb.Command{LockTable: lock}, nil
 	case LockRange:
-		if lock.Sharded {
-			return nil, fmt.Errorf("%w: sharded table %s takes no ranges", holder.ErrInvalid, r.Table)
-		}
 		ends := keysTo(r.Keys)
-		return &pb.Command{LockRange: &pb.LockRange{Table: lock.Table, Mode: lock.Mode, Lo: ends[0], Hi: ends[1], NoWait: call.NoWait, LockTimeoutMs: timeoutMs}}, nil
+		return &pb.Command{LockRange: &pb.LockRange{Table: lock.Table, Sharded: lock.Sharded, Mode: lock.Mode, Lo: ends[0], Hi: ends[1],
+			NoWait: call.NoWait, LockTimeoutMs: timeoutMs}}, nil
 	case LockAvailable:
 		if call.Limit < 0 {
 			return nil, fmt.Errorf("%w: the limit is %d", holder.ErrInvalid, call.Limit)

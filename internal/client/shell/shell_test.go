@@ -92,7 +92,8 @@ func TestPrefixesAndRangesThatDoNotWait(t *testing.T) {
 	a.say("prefix 1 smith", `granted: .*range prefix "smith"`)
 	b.say("try-range shared 1 smithson z", "began", `error: lock not available: .*"smithson" in table 1 is blocked by .*"reindex"`)
 	b.say("try-range 1 smiti z", "granted")
-	for _, slip := range []string{"prefix 1", "prefix 1 a b", "prefix s1 a", "try-range 1 5", "try-range 1 9 5"} {
+	b.say("prefix s1 a", `granted: .*range prefix "a"`)
+	for _, slip := range []string{"prefix 1", "prefix 1 a b", "try-range 1 5", "try-range 1 9 5"} {
 		b.say(slip, "error: ")
 	}
 	a.end(false)

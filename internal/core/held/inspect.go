@@ -29,7 +29,7 @@ type HeldRange struct {
 	Range     keyspace.Range
 	Mode      keyspace.Mode
 	Coarsened bool
-	Call      uint64 // that asked for it, unless that is known to have succeeded
+	Call      uint64 // that asked for it, unless the table is whole and that call is known to have succeeded
 }
 
 // Entries returns what h retains: one for a key, and two for a range.
@@ -54,14 +54,28 @@ func (h *Holding) Ranges(buf []HeldRange) []HeldRange {
 	return h.appendRanges(buf, keyspace.Mode.Writes)
 }
 
-// RangeModes has a bit for the index of each mode in which h holds a range.
-func (h *Holding) RangeModes() (modes uint32) {
-	for i, n := range h.tally.ranges {
-		if n > 0 {
-			modes |= 1 << i
-		}
-	}
+// WholeModes has a bit for the index of each mode in which h holds the range of all keys.
+func (h *Holding) WholeModes() (modes uint32) {
+	h.eachTableLock(func(r *record) { modes |= 1 << r.mode.Index() })
 	return modes
+}
+
+// BoundedRanges counts the ranges of h that leave some key out.
+func (h *Holding) BoundedRanges() int {
+	n := sum(&h.tally.ranges)
+	if n > 0 {
+		h.eachTableLock(func(*record) { n-- })
+	}
+	return n
+}
+
+func (h *Holding) eachTableLock(visit func(*record)) {
+	h.trees[ranged].meet(&Claim{Form: Explicit, Range: only(keyspace.AllKeys.Lo)}, allModes, nil, func(r *record) bool {
+		if r.span == keyspace.AllKeys {
+			visit(r)
+		}
+		return true
+	})
 }
 
 func (h *Holding) appendRanges(buf []HeldRange, wanted func(keyspace.Mode) bool) []HeldRange {
@@ -73,7 +87,7 @@ func (h *Holding) appendRanges(buf []HeldRange, wanted func(keyspace.Mode) bool)
 		end := len(buf) + wire.ShownRanges
 		root.meet(nil, &keyspace.AllKeys, nil, func(r *record) bool {
 			shown := HeldRange{Range: r.span, Mode: r.mode, Coarsened: r.form == Coarsened}
-			if !shown.Coarsened && r.call >= h.floor {
+			if !shown.Coarsened && (r.call >= h.floor || h.Table.ID.IsSharded()) {
 				shown.Call = r.call
 			}
 			buf = append(buf, shown)

@@ -19,7 +19,6 @@ func TestPlanRefusesMalformedClaims(t *testing.T) {
 	} {
 		must(t, r.claim(b, testTable, c) == Invalid, "a claim with %s is taken", name)
 	}
-	expect(t, r.claim(b, keyspace.Sharded(1), Claim{Form: Explicit, Mode: shared, Range: only(key(1))}), Invalid)
 	must(t, b.Weight() == 0, "something is held")
 }
 

@@ -140,7 +140,7 @@ func (m *model) claims(table keyspace.Table) (claims []Claim) {
 	case "keys":
 		return []Claim{{Mode: mode, Keys: m.keys()}}
 	case "range":
-		if table.IsSharded() {
+		if table.IsSharded() && pick(m, false, true) {
 			return []Claim{{Form: Explicit, Mode: mode, Range: keyspace.AllKeys}}
 		}
 		return []Claim{{Form: Explicit, Mode: mode, Range: boundsOf(m.keys())}}

@@ -38,6 +38,7 @@ func (t *tally) sharing() (n int) {
 
 // counted is the entries that count against the limit. The bound leaves room for two endpoints more:
 // those of a coarsened range, or in a sharded table, which has none, those of the first LockTable.
+// There it is the client that tells a LockTable from another range, since only the client knows the sum.
 func (t *tally) counted(table keyspace.Table) int {
 	if t.coarse > 0 || table.IsSharded() && sum(&t.ranges) > 0 {
 		return t.entries() - 2
@@ -60,7 +61,7 @@ func (t *tally) count(mode keyspace.Mode, keys int) {
 	t.all += int32(keys)
 }
 
-// retained leaves out a sharded table's ranges. Each is in every shard, so its client cannot add them up as it does keys.
+// retained leaves out a sharded table's ranges. Each is in every shard, and only one of those may count it: see BoundedRanges.
 func (t *tally) retained(table keyspace.Table) int {
 	if table.IsSharded() {
 		return sum(&t.keys)

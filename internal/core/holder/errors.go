@@ -60,7 +60,7 @@ func refusal(table keyspace.Table, r *wire.Reply) error {
 func overLimit(table keyspace.Table, limit int) error {
 	advice := "lock a shared range before the keys inside it, unlock some keys, or raise the table's exact limit"
 	if table.IsSharded() {
-		advice = "use a whole table, where keys can be coarsened and ranges locked, or raise the table's exact limit"
+		advice = "lock a range before the keys inside it, lock the whole table, unlock some keys, or raise the table's exact limit"
 	} else if limit == 1 {
 		advice = "lock a shared range instead of shared keys and keep to one writing mode, or raise the table's budget"
 	}

@@ -49,7 +49,8 @@ type ask struct {
 	shape wire.Shape
 	fit
 
-	shownBy *branch // that of a whole table's Ranges, if there are any
+	shownBy  *branch // the one that has told of its Ranges, if there are any
+	counting *part   // of a bounded range in a sharded table: the part that counts as its two keys
 }
 
 // A frame is as many of a part's keys in one mode as fit a request.
@@ -201,12 +202,10 @@ func (c *Call) SetRange(shards int, table keyspace.Table, mode keyspace.Mode, lo
 	switch err := checkKeys(mode, lo, hi); {
 	case err != nil:
 		return err
-	case table.IsSharded():
-		return fmt.Errorf("%w: sharded table %s takes no ranges; lock its keys, or all of it by LockTable", ErrInvalid, table)
 	case hi.Less(lo):
 		return fmt.Errorf("%w: the range from %s to %s is inverted", ErrInvalid, lo, hi)
 	}
-	c.packRange(table, mode, keyspace.Range{Lo: lo, Hi: hi}, table.Shard(shards), 1)
+	c.packRange(shards, table, mode, keyspace.Range{Lo: lo, Hi: hi})
 	return nil
 }
 
@@ -219,23 +218,23 @@ func (c *Call) SetTryRange(shards int, table keyspace.Table, mode keyspace.Mode,
 
 // SetTable makes c lock every key of a table.
 func (c *Call) SetTable(shards int, table keyspace.Table, mode keyspace.Mode) error {
-	all := keyspace.AllKeys
-	if !table.IsSharded() {
-		return c.SetRange(shards, table, mode, all.Lo, all.Hi)
-	}
-	c.reset(lockOp)
-	c.packRange(table, mode, all, 0, shards)
-	return checkKeys(mode)
+	return c.SetRange(shards, table, mode, keyspace.AllKeys.Lo, keyspace.AllKeys.Hi)
 }
 
-// packRange asks for r in so many shards from the first on.
-func (c *Call) packRange(table keyspace.Table, mode keyspace.Mode, r keyspace.Range, first, shards int) {
+// packRange asks for r in each shard of the table.
+func (c *Call) packRange(shards int, table keyspace.Table, mode keyspace.Mode, r keyspace.Range) {
 	c.asks = append(c.asks, ask{table: table, mode: mode, shape: wire.Shape_RANGE})
 	c.packed = keyspace.Pack(c.packed, []keyspace.Key{r.Lo, r.Hi})
-	for n := range shards {
-		c.frames = append(c.frames, frame{shard: first + n, mode: mode, packed: c.packed})
+	if !table.IsSharded() {
+		c.frames = append(c.frames, frame{shard: table.Shard(shards), mode: mode, packed: c.packed})
 	}
-	c.divide(&c.asks[0], 0)
+	for shard := 0; table.IsSharded() && shard < shards; shard++ {
+		c.frames = append(c.frames, frame{shard: shard, mode: mode, packed: c.packed})
+	}
+	if c.divide(&c.asks[0], 0); table.IsSharded() && r != keyspace.AllKeys {
+		c.asks[0].counting = &c.parts[table.Shard(shards)]
+		c.asks[0].counting.keys = 2
+	}
 }
 
 // packKeys packs keys by shard and then in order, each once.

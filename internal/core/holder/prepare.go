@@ -179,7 +179,7 @@ func (h *Holder) stepPrepare(c *Call) {
 		h.abort(t, p.loss)
 	case h.vouched(c):
 		if p.stage == taking {
-			t.inheritTableLocks(len(h.routes))
+			t.inheritRanges(len(h.routes))
 		}
 		p.stage = prepared
 		h.finish(c, nil)
@@ -398,7 +398,7 @@ func (h *Holder) inherit(br *branch, reply *wire.Reply) {
 	for _, r := range reply.Retained {
 		y := t.tallyOf(keyspace.Table(r.Table))
 		br.retain(y, int(r.Entries))
-		br.shareOf(y).wholeModes = r.WholeModes
+		br.shareOf(y).found = &wire.Retained{WholeModes: r.WholeModes, RangeCalls: slices.Clone(r.RangeCalls)}
 	}
 	br.weigh(reply.Weight)
 }

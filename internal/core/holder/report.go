@@ -3,6 +3,7 @@ package holder
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
@@ -12,7 +13,7 @@ import (
 // Where there is no such answer, or it may show a range that is being taken back, the call PEEKs at the table with no keys.
 // That is no part, so the call goes on with those meanwhile.
 
-// askForReports is for the whole tables in which c has no part, unless its transaction can have nothing there.
+// askForReports is for the tables in which c has no part, unless its transaction can have nothing there, or in a sharded one no range.
 func (h *Holder) askForReports(c *Call) {
 	parts := c.parts
 	for i := range c.asks {
@@ -20,7 +21,7 @@ func (h *Holder) askForReports(c *Call) {
 		for len(parts) > 0 && parts[0].ask == a {
 			parts = parts[1:]
 		}
-		if len(parts) < before || a.table.IsSharded() {
+		if len(parts) < before || a.table.IsSharded() && !c.txn.tallyOf(a.table).hadRange {
 			continue
 		}
 		br := c.txn.branchIn(&h.routes[a.table.Shard(len(h.routes))])
@@ -61,7 +62,7 @@ func (h *Holder) reportAnswered(c *Call, a *ask, br *branch, reply *wire.Reply) 
 	}
 }
 
-// takeReport reads a whole table's off an answer. It leaves out the range of another call that is open, which can yet fail,
+// takeReport reads a table's off an answer. It leaves out the range of another call that is open, which can yet fail,
 // or be sent again and have to wait for what it had.
 func (h *Holder) takeReport(c *Call, a *ask, br *branch, reply *wire.Reply) {
 	if a.Entries, a.Ranges, a.RangeModes, a.shownBy = int(reply.Entries), nil, nil, nil; len(reply.RangeModes) == 0 {
@@ -72,11 +73,12 @@ func (h *Holder) takeReport(c *Call, a *ask, br *branch, reply *wire.Reply) {
 		return
 	}
 	ends, _ := keyspace.Unpack(nil, reply.Ranges) // they are only shown, so what is malformed is left out
-	for i := range min(len(ends)/2, len(reply.RangeModes)) {
-		if i < len(reply.RangeCalls) && reply.RangeCalls[i] != c.number && c.txn.isOpen(reply.RangeCalls[i]) {
+	for i := range min(len(ends)/2, len(reply.RangeModes), len(reply.RangeCalls)) {
+		r, call := keyspace.Range{Lo: ends[2*i], Hi: ends[2*i+1]}, reply.RangeCalls[i]
+		if call != c.number && c.txn.isOpen(call) || a.tally != nil && !a.tally.mayShow(c.txn, r, call) {
 			continue
 		}
-		a.Ranges = append(a.Ranges, keyspace.Range{Lo: ends[2*i], Hi: ends[2*i+1]})
+		a.Ranges = append(a.Ranges, r)
 		a.RangeModes = append(a.RangeModes, keyspace.Mode(reply.RangeModes[i]))
 		a.shownBy = br
 	}
@@ -86,7 +88,7 @@ func (h *Holder) takeReport(c *Call, a *ask, br *branch, reply *wire.Reply) {
 func (h *Holder) renewReports(c *Call, br *branch) (some bool) {
 	for i := range c.asks {
 		if a := &c.asks[i]; a.shownBy == br {
-			if a.Ranges, a.RangeModes, a.shownBy, some = nil, nil, nil, true; c.partIn(a.table) == nil {
+			if a.Ranges, a.RangeModes, a.shownBy, some = nil, nil, nil, true; !c.hasPartIn(a, br) {
 				h.askForReport(c, a, br)
 			}
 		}
@@ -118,7 +120,7 @@ func (h *Holder) dropPeeks(c *Call) {
 	c.reports = 0
 }
 
-// reportSharded reads a sharded table's off the tally. No owner knows whether the other parts of a LockTable have been granted.
+// reportSharded adds what no one owner knows: the sum of the entries, and the strongest LockTable.
 func (c *Call) reportSharded(a *ask) {
 	a.Entries = a.tally.entries
 	for _, fence := range a.Fences {
@@ -131,11 +133,11 @@ func (c *Call) reportSharded(a *ask) {
 		}
 	}
 	if strongest != 0 {
-		a.Ranges, a.RangeModes = []keyspace.Range{keyspace.AllKeys}, []keyspace.Mode{strongest}
+		others := min(len(a.Ranges), wire.ShownRanges-1)
+		a.Ranges, a.RangeModes = slices.Insert(a.Ranges[:others], 0, keyspace.AllKeys), slices.Insert(a.RangeModes[:others], 0, strongest)
 	}
 }
 
-// partIn returns that of c in a whole table, or nil.
-func (c *Call) partIn(table keyspace.Table) *part {
-	return c.firstIn(func(p *part) bool { return p.ask.table == table })
+func (c *Call) hasPartIn(a *ask, br *branch) bool {
+	return c.firstIn(func(p *part) bool { return p.ask == a && p.branch == br }) != nil
 }

@@ -4,13 +4,17 @@ import (
 	"slices"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 // A sharded table's exact limit holds for the sum over its shards, which only the client knows. So every part carries a bound on
 // that sum: what the transaction retains, and all that its open calls may yet be granted. See admit.go.
 //
-// LockTable leaves a range in every shard, and counts as one range. The limit has room for one beside it,
-// and each further one, such as an upgrade, takes two entries.
+// A range has a part in every shard, each with the same bounds. It counts as two keys of the table's first shard, the one that
+// Table.Shard names, and as nothing in the others. So the sum has it once, and its room is kept and given back as that of keys is.
+//
+// LockTable is the way out for a transaction at its limit, so the limit has room for one beside it. Each further one, such as
+// an upgrade, takes two entries. No owner counts those.
 
 // A tally is what a transaction has of one sharded table.
 type tally struct {
@@ -18,7 +22,9 @@ type tally struct {
 	reserved    int // the keys of parts that may yet be granted
 	withdrawing int // and of those that may be before their UNDO arrives
 	locks       []tableLock
-	limit       int // as the latest refusal or count gave it
+	limit       int      // as the latest refusal or count gave it
+	hadRange    bool     // so the entries may include keys that an owner would absorb at its next request
+	inherited   []uint64 // the calls of an earlier client whose ranges an Attach has found in every shard
 }
 
 // A tableLock is a LockTable that is open or has succeeded.
@@ -34,9 +40,9 @@ func (y *tally) most() int { return y.entries + y.reserved + y.beside() }
 
 // retained is a branch's share of a tally's entries.
 type retained struct {
-	tally      *tally
-	entries    int
-	wholeModes uint32 // as an Attach has found them: see wire.Retained
+	tally   *tally
+	entries int
+	found   *wire.Retained // by an Attach that is under way
 }
 
 func (br *branch) shareOf(y *tally) *retained {
@@ -95,23 +101,42 @@ func (c *Call) admitTableLock(a *ask) {
 	}
 }
 
-// inheritTableLocks ends an Attach. A LockTable that was cut short is in only some of the shards.
-func (t *Txn) inheritTableLocks(shards int) {
-	type lockOf struct {
+// inheritRanges ends an Attach. A call or a rollback that was cut short has left its range in only some of the shards,
+// and no grant may show such a range as held.
+func (t *Txn) inheritRanges(shards int) {
+	type rangeOf struct {
 		tally *tally
-		mode  keyspace.Mode
+		mode  keyspace.Mode // of a table lock
+		call  uint64        // of a range that grants show
 	}
-	parts := map[lockOf]int{}
+	parts := map[rangeOf]int{}
+	isLastPart := func(r rangeOf) bool {
+		parts[r]++
+		return parts[r] == shards
+	}
 	for _, br := range t.branches {
-		for _, r := range br.retained {
-			for i, mode := range keyspace.Modes {
-				l := lockOf{r.tally, mode}
-				if parts[l] += int(r.wholeModes >> i & 1); parts[l] == shards {
-					r.tally.locks = append(r.tally.locks, tableLock{t.lastCall, mode})
+		for i, r := range br.retained {
+			y := r.tally
+			for bit, mode := range keyspace.Modes {
+				if r.found.GetWholeModes()>>bit&1 != 0 && isLastPart(rangeOf{tally: y, mode: mode}) {
+					y.locks = append(y.locks, tableLock{t.lastCall, mode})
 				}
 			}
+			for _, call := range r.found.GetRangeCalls() {
+				if isLastPart(rangeOf{tally: y, call: call}) {
+					y.inherited = append(y.inherited, call)
+				}
+			}
+			y.hadRange, br.retained[i].found = true, nil
 		}
 	}
+}
+
+// mayShow reports whether a range that one shard has told of, and whose call has returned, is held in all the others too.
+// It leaves table locks to reportSharded.
+func (y *tally) mayShow(t *Txn, r keyspace.Range, call uint64) bool {
+	isOwn := call>>wire.GenerationShift == t.lastCall>>wire.GenerationShift
+	return r != keyspace.AllKeys && (isOwn || slices.Contains(y.inherited, call))
 }
 
 // forgetTableLocks follows when the calls from first to last have been undone.

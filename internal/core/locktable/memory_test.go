@@ -98,18 +98,17 @@ func TestATransactionMayHaveOnlySoManyWaits(t *testing.T) {
 
 func TestBadRequestsAreRefusedAndLeaveNothing(t *testing.T) {
 	for name, spoil := range map[string]func(*Request){
-		"no mode":                    func(r *Request) { r.Mode = 0 },
-		"no call":                    func(r *Request) { r.Call = 0 },
-		"an unknown manner":          func(r *Request) { r.Manner = 99 },
-		"an unknown shape":           func(r *Request) { r.Shape = -1 },
-		"keys out of order":          func(r *Request) { r.Keys = ints(2, 1) },
-		"an empty frame":             func(r *Request) { r.Keys, r.More = nil, true },
-		"a range with one end":       func(r *Request) { r.Shape, r.Keys = wire.Shape_RANGE, ints(1) },
-		"a range upside down":        func(r *Request) { r.Shape, r.Keys = wire.Shape_RANGE, ints(2, 1) },
-		"a range in frames":          func(r *Request) { r.Shape, r.More = wire.Shape_RANGE, true },
-		"a range of a sharded table": func(r *Request) { r.Shape, r.Table = wire.Shape_RANGE, keyspace.Sharded(1) },
-		"a candidate twice":          func(r *Request) { r.Shape, r.Limit, r.Keys = wire.Shape_PICK, 2, ints(1, 1) },
-		"a pick that is a shadow":    func(r *Request) { r.Shape, r.Manner = wire.Shape_PICK, wire.Manner_SHADOW },
+		"no mode":                 func(r *Request) { r.Mode = 0 },
+		"no call":                 func(r *Request) { r.Call = 0 },
+		"an unknown manner":       func(r *Request) { r.Manner = 99 },
+		"an unknown shape":        func(r *Request) { r.Shape = -1 },
+		"keys out of order":       func(r *Request) { r.Keys = ints(2, 1) },
+		"an empty frame":          func(r *Request) { r.Keys, r.More = nil, true },
+		"a range with one end":    func(r *Request) { r.Shape, r.Keys = wire.Shape_RANGE, ints(1) },
+		"a range upside down":     func(r *Request) { r.Shape, r.Keys = wire.Shape_RANGE, ints(2, 1) },
+		"a range in frames":       func(r *Request) { r.Shape, r.More = wire.Shape_RANGE, true },
+		"a candidate twice":       func(r *Request) { r.Shape, r.Limit, r.Keys = wire.Shape_PICK, 2, ints(1, 1) },
+		"a pick that is a shadow": func(r *Request) { r.Shape, r.Manner = wire.Shape_PICK, wire.Manner_SHADOW },
 	} {
 		r := newRig(t, 3, 1<<20, Bounds{})
 		b, req := r.Begin(), r.request(exclusive, ints(1, 2)...)

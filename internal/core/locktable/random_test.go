@@ -315,7 +315,7 @@ func (w *world) newRequest(t *txn) Request {
 		r.Holder, r.EmptyHanded = true, true
 	}
 	switch {
-	case w.oneIn(5) && (!w.short || w.oneIn(4)) && !r.Table.IsSharded():
+	case w.oneIn(5) && (!w.short || w.oneIn(4)):
 		r.Shape, r.Keys = wire.Shape_RANGE, []keyspace.Key{r.Keys[0], r.Keys[w.number(len(r.Keys))]}
 	case r.Manner == wire.Manner_NO_WAIT && w.oneIn(2):
 		r.Shape, r.Limit = wire.Shape_PICK, 1+w.number(len(r.Keys))

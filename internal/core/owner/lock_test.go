@@ -22,7 +22,6 @@ func TestABadLockIsAnsweredAndTakesNothing(t *testing.T) {
 		"a key twice":         func(q *wire.Request) { q.Keys = packed(5, 5) },
 		"keys out of order":   func(q *wire.Request) { q.Keys = packed(6, 5) },
 		"a range upside down": func(q *wire.Request) { q.Shape, q.Keys = wire.Shape_RANGE, packed(6, 5) },
-		"a sharded range":     func(q *wire.Request) { q.Shape, q.Table = wire.Shape_RANGE, uint64(keyspace.Sharded(0)) },
 		"no mode":             func(q *wire.Request) { q.Mode = 0 },
 		"a mode that wraps":   func(q *wire.Request) { q.Mode += 256 },
 		"no such shape":       func(q *wire.Request) { q.Shape = 9 },

@@ -81,10 +81,16 @@ func keyTo(k rowlock.Key) *pb.Key {
 
 func rangeTo(r rowlock.Range) *pb.Range { return &pb.Range{Lo: keyTo(r.Lo), Hi: keyTo(r.Hi)} }
 
-func setGrant(grant *pb.Grant, g *holder.Grant, granted rowlock.Request, shards int) {
+func setGrant(grant *pb.Grant, g *holder.Grant, granted rowlock.Request, isRange bool, shards int) {
 	*grant = pb.Grant{Cluster: g.Cluster, Entries: uint32(g.Entries), Budget: int64(g.Budget), WaitedMs: uint32(g.Waited.Milliseconds()), Truncated: g.Truncated}
 	if !granted.Table.IsSharded() {
 		grant.Fence = g.Fence
+		return
+	}
+	if isRange {
+		for shard := range shards {
+			grant.ShardFences = append(grant.ShardFences, g.Fences[shard])
+		}
 		return
 	}
 	for _, k := range granted.Keys {

@@ -12,10 +12,10 @@ func TestAJSONRequestWithAFieldThatItsMessageLacksIsRefused(t *testing.T) {
 	t.Parallel()
 	txn := begin(t, locksAt(t, shared.Nodes()[0].HTTP), minute)
 	for field, test := range map[string]struct{ method, fields string }{
-		"key":     {"Lock", `"key": {"int": 1}`},
-		"Table":   {"Lock", `"Table": 7, "keys": [{"int": 1}]`},
-		"sharded": {"LockRange", `"sharded": true, "lo": {"int": 1}, "hi": {"int": 2}`},
-		"ints":    {"Lock", `"ints": [1]`},
+		"key":   {"Lock", `"key": {"int": 1}`},
+		"Table": {"Lock", `"Table": 7, "keys": [{"int": 1}]`},
+		"limit": {"LockRange", `"limit": 1, "lo": {"int": 1}, "hi": {"int": 2}`},
+		"ints":  {"Lock", `"ints": [1]`},
 	} {
 		for _, contentType := range []string{"application/json", "application/json; charset=UTF-8"} {
 			request := fmt.Sprintf(`{"txn": %q, "table": %d, "mode": "EXCLUSIVE", %s}`, txn, newTable(), test.fields)

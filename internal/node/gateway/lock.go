@@ -62,13 +62,13 @@ func (c *lockCall) requestsFrom(asked lockRequest) ([]rowlock.Request, error) {
 	case *pb.LockTableRequest:
 		return one(requestFrom(r.Table, r.Sharded, r.Mode))
 	case *pb.LockRangeRequest:
-		return one(requestFrom(r.Table, false, r.Mode, r.Lo, r.Hi))
+		return one(requestFrom(r.Table, r.Sharded, r.Mode, r.Lo, r.Hi))
 	case *pb.LockPrefixRequest:
 		if r.Prefix == nil { // or a misspelt field would lock the whole table
 			return nil, fmt.Errorf("%w: the prefix is missing", rowlock.ErrInvalid)
 		}
 		keys := rangeTo(keyspace.Prefix(r.Prefix))
-		return one(requestFrom(r.Table, false, r.Mode, keys.Lo, keys.Hi))
+		return one(requestFrom(r.Table, r.Sharded, r.Mode, keys.Lo, keys.Hi))
 	}
 	var requests []rowlock.Request
 	for _, r := range asked.(*pb.LockAllRequest).Requests {
@@ -81,18 +81,27 @@ func (c *lockCall) requestsFrom(asked lockRequest) ([]rowlock.Request, error) {
 	return requests, nil
 }
 
+// isRange reports whether the call is for a range. The keys of its one request, if it has any, are then the ends.
+func (c *lockCall) isRange() bool {
+	switch c.asked.(type) {
+	case *pb.LockRangeRequest, *pb.LockPrefixRequest, *pb.LockTableRequest:
+		return true
+	}
+	return false
+}
+
 // admit has the transaction pay for what the call may add to it. It returns what the call itself costs beyond its request:
 // twenty bytes can ask for a part in every shard, or for a grant with long ranges.
 func (c *lockCall) admit(ctx context.Context) (cost int64, _ error) {
 	s := c.session
-	parts := mostParts(c.requests, s.client.Shards())
+	parts := mostParts(c.requests, c.isRange(), s.client.Shards())
 	if err := s.admitCall(parts); err != nil {
 		return 0, err
 	}
 	s.client.countAsking(c.requests, 1)
 	err := s.gateway.clients.reach(ctx, s.client, c.requests)
 	if err == nil {
-		cost, err = s.ask(c.requests)
+		cost, err = s.ask(c.requests, c.isRange())
 	}
 	if c.admitted = err == nil; !c.admitted {
 		s.client.countAsking(c.requests, -1)
@@ -147,7 +156,7 @@ func (c *lockCall) outcome(spare []*pb.Grant) (grants []*pb.Grant, picked []*pb.
 		if picks {
 			r.Keys = c.Call.Picked
 		}
-		setGrant(grants[i], c.Call.Grant(i), r, c.Driver.Shards())
+		setGrant(grants[i], c.Call.Grant(i), r, c.isRange(), c.Driver.Shards())
 		roomForRanges = showRanges(grants[i], c.Call.Grant(i), roomForRanges)
 		took = took || grants[i].Entries > 0
 	}

@@ -18,7 +18,7 @@ const (
 	freeRanges  = 8 << 10 // is included in what a request costs anyway
 )
 
-// namedKeys sums up what a transaction has asked for in one whole table. Sharded tables show no ranges.
+// namedKeys sums up what a transaction has asked for in one table. A sharded table is never coarsened, so there only the ends of ranges count.
 type namedKeys struct {
 	count, bytes, longest int64
 	asking                int64 // requests that are out
@@ -70,30 +70,35 @@ func (n namedKeys) grantCost() int64 {
 
 // ask returns what the ranges in the grants of a call may cost. Unless it fails, answered must follow.
 // What the call adds to the grants of others that are out is charged to the transaction, since those have paid already.
-func (s *session) ask(requests []rowlock.Request) (cost int64, _ error) {
+func (s *session) ask(requests []rowlock.Request, isRange bool) (cost int64, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended != nil {
 		return 0, s.ended
 	}
 	for _, r := range requests {
-		if err := s.name(r); err != nil {
+		if err := s.name(r, isRange); err != nil {
 			return 0, err
 		}
 	}
 	return s.countAsking(requests, 1), nil
 }
 
-func (s *session) name(r rowlock.Request) (err error) {
-	if n := s.named.find(r.Table); n != nil {
-		after := n.with(r.Keys)
-		if err = s.grow(n.asking * (after.grantCost() - n.grantCost())); err == nil {
-			*n = after
+func (s *session) name(r rowlock.Request, isRange bool) error {
+	if s.named.find(r.Table) == nil {
+		if err := s.grow(tableCost); err != nil {
+			return err
 		}
-	} else if !r.Table.IsSharded() {
-		if err = s.grow(tableCost); err == nil {
-			s.named.add(r.Table, namedKeys{}.with(r.Keys))
-		}
+		s.named.add(r.Table, namedKeys{})
+	}
+	if r.Table.IsSharded() && !isRange {
+		return nil
+	}
+	n := s.named.find(r.Table)
+	after := n.with(r.Keys)
+	err := s.grow(n.asking * (after.grantCost() - n.grantCost()))
+	if err == nil {
+		*n = after
 	}
 	return err
 }

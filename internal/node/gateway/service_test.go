@@ -107,6 +107,31 @@ func TestLockAllAndLockTable(t *testing.T) {
 	}
 }
 
+func TestAShardedTableTakesRangesAndPrefixesWithAFenceForEachShard(t *testing.T) {
+	t.Parallel()
+	locks, c, ctx, table := sharedLocks(t), native(t, shared), soon(t), newTable()
+	try := func(k rowlock.Key) error {
+		rival := c.Begin()
+		defer rival.Release(ctx)
+		return second(rival.TryLock(ctx, rowlock.Sharded(table), rowlock.Exclusive, k))
+	}
+	ends := keys(10, 20)
+	ofRange := must(locks.LockRange(ctx, &pb.LockRangeRequest{Txn: begin(t, locks, minute), Table: table, Sharded: true, Mode: pb.Mode_EXCLUSIVE, Lo: ends[0], Hi: ends[1]}))(t)
+	ofPrefix := must(locks.LockPrefix(ctx, &pb.LockPrefixRequest{Txn: begin(t, locks, minute), Table: table, Sharded: true, Mode: pb.Mode_EXCLUSIVE, Prefix: []byte("a")}))(t)
+	for _, g := range []*pb.Grant{ofRange.Grant, ofPrefix.Grant} {
+		if len(g.ShardFences) != 64 || slices.Contains(g.ShardFences, 0) || len(g.Fences) > 0 || g.Entries != 2 || len(g.Ranges) != 1 {
+			t.Errorf("got %v", g)
+		}
+	}
+	for key, want := range map[rowlock.Key]error{
+		rowlock.Int(15): rowlock.ErrConflict, rowlock.Bytes([]byte("ab")): rowlock.ErrConflict, rowlock.Int(21): nil, rowlock.Bytes([]byte("b")): nil,
+	} {
+		if err := try(key); !errors.Is(err, want) {
+			t.Errorf("key %v: got %v, want %v", key, err, want)
+		}
+	}
+}
+
 // It is not parallel: it keeps this process busy, and on a small machine the tests beside it would run out of time.
 // All callers' calls go through one client, which renews no lease while it works on one of them.
 func TestAHugeLockAllCostsNobodyElseALock(t *testing.T) {

@@ -53,6 +53,33 @@ func TestAnAttachedTransactionShowsItsLockOfAShardedTable(t *testing.T) {
 	}
 }
 
+// The second range waits in one shard when its client is overtaken, so the earlier shards have it and the later ones do not.
+func TestAnAttachedTransactionShowsOnlyTheRangesThatAllShardsHave(t *testing.T) {
+	d, table := newBedWithStandbys(), keyspace.Sharded(1)
+	first, later, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.begin(d.Clients[1])
+	whole, cutShort := keyspace.Range{Lo: keyspace.Int(10), Hi: keyspace.Int(20)}, keyspace.Range{Lo: keyspace.Int(100), Hi: keyspace.Int(999)}
+	keyIn := func(shard, from int) []keyspace.Key {
+		for table.ShardOf(keyspace.Int(int64(from)), 64) != shard {
+			from++
+		}
+		return consecutive(from, 1)
+	}
+	first.launch(func(c *holder.Call) error { return c.SetRange(64, table, keyspace.Exclusive, whole.Lo, whole.Hi) })
+	d.run(100 * time.Millisecond)
+	must(0, d.outcomeOf(first.prepare, "a"))
+	inWay.launch(lockAllOf(exclusively(table, keyIn(30, 100))))
+	d.run(20 * time.Millisecond)
+	first.launch(func(c *holder.Call) error { return c.SetRange(64, table, keyspace.Exclusive, cutShort.Lo, cutShort.Hi) })
+	d.run(20 * time.Millisecond)
+	d.Pause(&first.client.Process, time.Minute)
+	must(0, d.outcomeOf(later.attach, "a"))
+	call, outcome := later.launch(lockAllOf(exclusively(table, keyIn(5, 1000))))
+	d.run(100 * time.Millisecond)
+	if g := call.Grant(0); *outcome != nil || !slices.Equal(g.Ranges, []keyspace.Range{whole}) || g.Entries != 5 {
+		t.Errorf("the call got %v and %+v, and not one range of the two that count", *outcome, g)
+	}
+}
+
 // Rules 14.1 and 27.9.
 func TestOfTwoPreparedTransactionsTheLowerPriorityLosesItsCall(t *testing.T) {
 	d := newBedWithStandbys()

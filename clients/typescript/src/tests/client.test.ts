@@ -41,6 +41,7 @@ test('keys, ranges and fences keep all their bits', async () => {
   assert.ok(await free(table, big));
   assert.deepEqual((await txn.lockRange(newTable(), 'EXCLUSIVE', Buffer.from('a'), Buffer.from('b'))).ranges, [{ lo: Buffer.from('a'), hi: Buffer.from('b'), mode: 'EXCLUSIVE' }]);
   const { fences } = await txn.lock({ sharded: table }, 'EXCLUSIVE', [1, 2, 3]);
+  assert.deepEqual((await txn.lockRange({ sharded: newTable() }, 'EXCLUSIVE', 1, 9)).ranges, [{ lo: 1n, hi: 9n, mode: 'EXCLUSIVE' }]);
   assert.ok(fences.length === 3 && fences.every((fence) => fence > 0n));
   assert.doesNotMatch(inspect([client, txn, txn.stream], { depth: null }), /\/[A-Z2-7]{26}/, "a log would show the stream's secret name");
   await txn.release();

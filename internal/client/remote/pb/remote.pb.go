@@ -761,6 +761,7 @@ type LockRange struct {
 	Lo            *Key                   `protobuf:"bytes,4,opt,name=lo,proto3" json:"lo,omitempty"`
 	Hi            *Key                   `protobuf:"bytes,5,opt,name=hi,proto3" json:"hi,omitempty"`
 	NoWait        bool                   `protobuf:"varint,7,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	Sharded       bool                   `protobuf:"varint,8,opt,name=sharded,proto3" json:"sharded,omitempty"`
 	LockTimeoutMs uint32                 `protobuf:"varint,15,opt,name=lock_timeout_ms,json=lockTimeoutMs,proto3" json:"lock_timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -827,6 +828,13 @@ func (x *LockRange) GetHi() *Key {
 func (x *LockRange) GetNoWait() bool {
 	if x != nil {
 		return x.NoWait
+	}
+	return false
+}
+
+func (x *LockRange) GetSharded() bool {
+	if x != nil {
+		return x.Sharded
 	}
 	return false
 }
@@ -1310,6 +1318,7 @@ type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fence         int64                  `protobuf:"varint,1,opt,name=fence,proto3" json:"fence,omitempty"`
 	Fences        []int64                `protobuf:"varint,2,rep,packed,name=fences,proto3" json:"fences,omitempty"`
+	ShardFences   []int64                `protobuf:"varint,10,rep,packed,name=shard_fences,json=shardFences,proto3" json:"shard_fences,omitempty"`
 	Ranges        []*Range               `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	RangeModes    []uint32               `protobuf:"varint,105,rep,packed,name=range_modes,json=rangeModes,proto3" json:"range_modes,omitempty"`
 	Entries       uint32                 `protobuf:"varint,4,opt,name=entries,proto3" json:"entries,omitempty"`
@@ -1361,6 +1370,13 @@ func (x *Grant) GetFence() int64 {
 func (x *Grant) GetFences() []int64 {
 	if x != nil {
 		return x.Fences
+	}
+	return nil
+}
+
+func (x *Grant) GetShardFences() []int64 {
+	if x != nil {
+		return x.ShardFences
 	}
 	return nil
 }
@@ -1868,13 +1884,14 @@ const file_rowlock_remote_remote_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
 	"\asharded\x18\x02 \x01(\bR\asharded\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12'\n" +
-	"\x04keys\x18\x04 \x03(\v2\x13.rowlock.remote.KeyR\x04keys\"\xc0\x01\n" +
+	"\x04keys\x18\x04 \x03(\v2\x13.rowlock.remote.KeyR\x04keys\"\xda\x01\n" +
 	"\tLockRange\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12#\n" +
 	"\x02lo\x18\x04 \x01(\v2\x13.rowlock.remote.KeyR\x02lo\x12#\n" +
 	"\x02hi\x18\x05 \x01(\v2\x13.rowlock.remote.KeyR\x02hi\x12\x17\n" +
-	"\ano_wait\x18\a \x01(\bR\x06noWait\x12&\n" +
+	"\ano_wait\x18\a \x01(\bR\x06noWait\x12\x18\n" +
+	"\asharded\x18\b \x01(\bR\asharded\x12&\n" +
 	"\x0flock_timeout_ms\x18\x0f \x01(\rR\rlockTimeoutMs\"\xba\x01\n" +
 	"\rLockAvailable\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x18\n" +
@@ -1912,10 +1929,12 @@ const file_rowlock_remote_remote_proto_rawDesc = "" +
 	"renewed_ms\x18\t \x03(\rR\trenewedMs\x12\x14\n" +
 	"\x05ended\x18\n" +
 	" \x01(\x04R\x05ended\x12\x14\n" +
-	"\x05token\x18\x14 \x01(\tR\x05token\"\x8c\x02\n" +
+	"\x05token\x18\x14 \x01(\tR\x05token\"\xaf\x02\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x03R\x05fence\x12\x16\n" +
-	"\x06fences\x18\x02 \x03(\x03R\x06fences\x12-\n" +
+	"\x06fences\x18\x02 \x03(\x03R\x06fences\x12!\n" +
+	"\fshard_fences\x18\n" +
+	" \x03(\x03R\vshardFences\x12-\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x15.rowlock.remote.RangeR\x06ranges\x12\x1f\n" +
 	"\vrange_modes\x18i \x03(\rR\n" +
 	"rangeModes\x12\x18\n" +

@@ -94,7 +94,7 @@ type LocksClient interface {
 	LockAll(context.Context, *LockAllRequest) (*LockAllResponse, error)
 	// LockTable locks every key that a table has or could have. It works on sharded tables too.
 	LockTable(context.Context, *LockTableRequest) (*LockTableResponse, error)
-	// LockRange locks every key from lo to hi, both included. Sharded tables take no ranges.
+	// LockRange locks every key from lo to hi, both included. On a sharded table it asks every shard.
 	LockRange(context.Context, *LockRangeRequest) (*LockRangeResponse, error)
 	// LockPrefix is LockRange for every key that begins with some bytes.
 	LockPrefix(context.Context, *LockPrefixRequest) (*LockPrefixResponse, error)
@@ -469,7 +469,7 @@ type LocksHandler interface {
 	LockAll(context.Context, *LockAllRequest) (*LockAllResponse, error)
 	// LockTable locks every key that a table has or could have. It works on sharded tables too.
 	LockTable(context.Context, *LockTableRequest) (*LockTableResponse, error)
-	// LockRange locks every key from lo to hi, both included. Sharded tables take no ranges.
+	// LockRange locks every key from lo to hi, both included. On a sharded table it asks every shard.
 	LockRange(context.Context, *LockRangeRequest) (*LockRangeResponse, error)
 	// LockPrefix is LockRange for every key that begins with some bytes.
 	LockPrefix(context.Context, *LockPrefixRequest) (*LockPrefixResponse, error)
