@@ -352,6 +352,7 @@ func (c Config) Settlements() []workload.Settlement {
 		all = workload.LedgerSettlements(c.Rows...)
 	}
 	for i := range all {
+		all[i].Table = c.short().Table(int(all[i].Table))
 		all[i].CallSize, all[i].Shape, all[i].Shuffled = c.CallSize, workload.Shape(c.Shape), c.Shuffled
 		if c.Scatter != "" {
 			all[i].Probes = 64
