@@ -68,7 +68,7 @@ func (r runner) probe(ctx context.Context, result *Result, held bool, keys ...in
 	for _, key := range keys {
 		txn := r.clients[len(r.clients)-1].Begin(workload.Options{})
 		lockCtx, cancel := context.WithTimeout(ctx, patience)
-		_, err := txn.Lock(lockCtx, 0, keyspace.Exclusive, []keyspace.Key{keyspace.Int(key)})
+		_, err := txn.Lock(lockCtx, r.Settlements()[0].Table, keyspace.Exclusive, []keyspace.Key{keyspace.Int(key)})
 		cancel()
 		_ = txn.Release(ctx) // if it fails, the next probe finds the key held
 		if held == (err == nil) {
