@@ -90,7 +90,7 @@ type LocksClient interface {
 	Lock(context.Context, *LockRequest) (*LockResponse, error)
 	// LockAll is Lock for keys of several tables, or in several modes. It asks all their owners at once, and is granted whole
 	// or not at all. Transactions that each make just one call, and do not coarsen, are victims of one another
-	// only in the cases of rule 2.6 of docs/contract.md.
+	// only in the cases of rule 2.6 of docs/internals/rules.md.
 	LockAll(context.Context, *LockAllRequest) (*LockAllResponse, error)
 	// LockTable locks every key that a table has or could have. It works on sharded tables too.
 	LockTable(context.Context, *LockTableRequest) (*LockTableResponse, error)
@@ -465,7 +465,7 @@ type LocksHandler interface {
 	Lock(context.Context, *LockRequest) (*LockResponse, error)
 	// LockAll is Lock for keys of several tables, or in several modes. It asks all their owners at once, and is granted whole
 	// or not at all. Transactions that each make just one call, and do not coarsen, are victims of one another
-	// only in the cases of rule 2.6 of docs/contract.md.
+	// only in the cases of rule 2.6 of docs/internals/rules.md.
 	LockAll(context.Context, *LockAllRequest) (*LockAllResponse, error)
 	// LockTable locks every key that a table has or could have. It works on sharded tables too.
 	LockTable(context.Context, *LockTableRequest) (*LockTableResponse, error)
