@@ -30,6 +30,9 @@ func printLocks(w io.Writer, l api.Locks) {
 		fmt.Fprintln(w, "TXN\tLABEL\tAGE\tIDLE HERE\tNODE\tTABLE\tHOLDS")
 	}
 	for _, h := range l.Held {
+		if h.Shards > 1 {
+			h.Node = fmt.Sprint(h.Shards, " shards")
+		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", h.Txn.ID, label(h.Txn.Label), elapsed(h.Txn.AgeMs), elapsed(h.Txn.IdleMs), h.Node, h.Table, holds(h))
 	}
 	fmt.Fprintf(w, "%d of %d holdings\n", len(l.Held), l.TotalHeld)

@@ -43,11 +43,12 @@ type HeldRange struct {
 	Coarsened bool   `json:"coarsened"`
 }
 
-// A Holding is what one transaction holds in one table of one shard.
+// A Holding is what one transaction holds in one table of one shard. In a sharded table, holdings with ranges or many keys are added up.
 type Holding struct {
 	Txn         Txn         `json:"txn"`
 	Node        string      `json:"node"`
 	Shard       int         `json:"shard"`
+	Shards      int         `json:"shards,omitempty"` // that it is the sum of; Node and Shard then name one of those
 	Table       string      `json:"table"`
 	KeyShare    int         `json:"key_share"` // exact keys, each under its strongest mode
 	Shared      int         `json:"shared"`

@@ -19,18 +19,23 @@ func (in *Inspector) Locks(ctx context.Context, q api.Query) (l api.Locks, err e
 	for i, r := range reports {
 		// Both sides of a move have the shard for a while.
 		listed := len(r.Locks.Held)
-		own := slices.DeleteFunc(r.Locks.Held, func(h api.Holding) bool { return !slices.Contains(from[i].Shards, h.Shard) })
+		own := slices.DeleteFunc(r.Locks.Held, func(h api.Holding) bool { return h.Shards <= 1 && !slices.Contains(from[i].Shards, h.Shard) })
 		l.Held, l.TotalHeld = append(l.Held, own...), l.TotalHeld+r.Locks.TotalHeld-(listed-len(own))
 		l.Waiting, l.TotalWaiting = append(l.Waiting, r.Locks.Waiting...), l.TotalWaiting+r.TotalWaiting
 	}
 	l.Coverage, l.Waiting = coverage, first(l.Waiting, q.Limit, longestWaitFirst)
-	l.Held = first(l.Held, q.Limit, func(a, b api.Holding) int {
+	addUp(&l)
+	l.Held = first(l.Held, q.Limit, holdingOrder(q))
+	return l, nil
+}
+
+func holdingOrder(q api.Query) func(a, b api.Holding) int {
+	return func(a, b api.Holding) int {
 		if q.Largest {
 			return cmp.Compare(size(b.Locked, b.Entries), size(a.Locked, a.Entries))
 		}
 		return cmp.Compare(b.Txn.AgeMs, a.Txn.AgeMs)
-	})
-	return l, nil
+	}
 }
 
 func longestWaitFirst(a, b api.Wait) int { return cmp.Compare(b.WaitedMs, a.WaitedMs) }

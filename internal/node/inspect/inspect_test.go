@@ -117,6 +117,7 @@ func TestInspection(t *testing.T) {
 		{"a deadlock is remembered", rememberDeadlock},
 		{"top knows of waits that are over", rankKeys},
 		{"bad queries are refused", refuseQueries},
+		{"a sharded table's holdings are added up", sumShards},
 		{"a silent node is named", nameSilentNode},
 	} {
 		t.Run(c.name, func(t *testing.T) { c.run(newScene(t, cluster)) })
@@ -154,6 +155,29 @@ func listLocks(s *scene) {
 		if got := strings.Join(labels, " "); got != c.want || l.TotalHeld != c.total {
 			s.Errorf("%s: got %q of %d, want %q of %d", c.q.Encode(), got, l.TotalHeld, c.want, c.total)
 		}
+	}
+}
+
+func sumShards(s *scene) {
+	table, keys := rowlock.Sharded(1), make([]int64, 9000)
+	for i := range keys {
+		keys[i] = int64(i)
+	}
+	s.must(s.client.SetTable(s.Context(), table, rowlock.TableSettings{ExactLimit: 10_000}))
+	txn, err := s.client.Begin(), rowlock.ErrLimit
+	for end := time.Now().Add(time.Minute); errors.Is(err, rowlock.ErrLimit) && time.Now().Before(end); { // until every owner knows the limit
+		_, err = txn.Lock(s.Context(), table, rowlock.Exclusive, ints(keys...)...)
+	}
+	s.must(err)
+	_, err = txn.LockRange(s.Context(), table, rowlock.Shared, rowlock.Int(-9), rowlock.Int(-5))
+	s.must(err)
+	s.hold("short", table, 9000)
+	l, err := s.Locks(s.Context(), s.addr, api.Query{Table: table.String(), Largest: true, Limit: 2})
+	if s.must(err); len(l.Held) != 2 || l.TotalHeld != 2 {
+		s.Fatalf("got %d of %d holdings", len(l.Held), l.TotalHeld)
+	}
+	if h := l.Held[0]; h.Shards != s.client.Shards() || h.Exclusive != 9000 || h.Entries != 9002 || len(h.Ranges) != 1 || h.Bounds.String() != "[-9, 8999]" {
+		s.Errorf("the settlement is shown as %+v", h)
 	}
 }
 

@@ -36,7 +36,7 @@ func (in *Inspector) Report(ctx context.Context, parts api.Parts, q api.Query) (
 	wants := func(part api.Parts) bool { return strings.Contains(string(parts), string(part)) }
 	var sections []section
 	if wants(api.LocksPart) {
-		sections = append(sections, newLockList(q))
+		sections = append(sections, newLockList(in, q))
 	}
 	if wants(api.BlockersPart) {
 		sections = append(sections, &blockerList{byID: map[deadlock.TxnID]*blocker{}, shown: max(shownWaits, len(q.Txns))},
@@ -135,6 +135,9 @@ type lockList struct {
 	holdings ranking[owner.Held]
 	waits    ranking[owner.Waiting]
 	inGaps   map[holdingID]int // calls
+	summed   sums
+	in       *Inspector
+	query    api.Query
 	total    int
 }
 
@@ -143,19 +146,26 @@ type holdingID struct {
 	table keyspace.Table
 }
 
-func newLockList(q api.Query) *lockList {
+func newLockList(in *Inspector, q api.Query) *lockList {
 	order := func(a, b owner.Held) int { return cmp.Compare(b.Txn.Age, a.Txn.Age) }
 	if q.Largest {
 		order = func(a, b owner.Held) int { return cmp.Compare(size(b.Locked, b.Entries), size(a.Locked, a.Entries)) }
 	}
 	return &lockList{holdings: ranking[owner.Held]{most: q.Limit, order: order}, waits: ranking[owner.Waiting]{most: q.Limit, order: longestFirst},
-		inGaps: map[holdingID]int{}}
+		inGaps: map[holdingID]int{}, in: in, query: q}
 }
 
 // size ranks by keys locked. An explicit range adds none, but does count as entries.
 func size(locked int64, entries int) int64 { return max(locked, int64(entries)) }
 
 func (l *lockList) held(h *owner.Held) {
+	if isSummed(h) {
+		sum := l.in.holdingOf(*h, 0)
+		if sum.Shards = 1; l.summed.add(sum) {
+			l.total++
+		}
+		return
+	}
 	l.total++
 	if l.holdings.wants(*h) {
 		h.Sample = slices.Clone(h.Sample)
@@ -175,6 +185,7 @@ func (l *lockList) waiting(w *owner.Waiting) {
 func (l *lockList) write(in *Inspector, r *api.Report) {
 	holdingOf := func(h owner.Held) api.Holding { return in.holdingOf(h, l.inGaps[holdingID{h.Txn.ID, h.Table}]) }
 	r.Locks = api.Locks{Held: convert(l.holdings.list(), holdingOf), Waiting: convert(l.waits.list(), in.waitOf), TotalHeld: l.total}
+	r.Locks.Held = append(r.Locks.Held, first(l.summed.list, l.query.Limit, holdingOrder(l.query))...)
 }
 
 // A node reports so many blockers. Each has its longest wait, and the worst have more, up to shownWaits.
