@@ -78,5 +78,5 @@ Most of those 54 were well again after exactly 20 s. So their hosts' bursts last
 
 - The busiest owner keeps its shard if it is crowded, its answers only queue, and no two others carry half as much. Nothing then tells a stolen core from too many packets.
 - A crowded owner that loses packets keeps its shards for about 11 s, and not 5.
-- Three nodes that all lose 0.5% or more have a false verdict in about 20 minutes, since each has a single peer.
+- Three nodes that all lose 0.5% or more had a false verdict in about 20 minutes. [Nine in ten of those are gone](bugs/some-sick-nodes-are-misjudged.md).
 - A sick coordinator keeps its vote, and its searcher.

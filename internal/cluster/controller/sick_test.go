@@ -300,6 +300,61 @@ func TestNoMoreIsShedThanTheOthersCanCarry(t *testing.T) {
 	}
 }
 
+// twoOfFiveSick has n0 a little slow, and n1 far worse soon afterwards. Only one of five may shed its duties.
+func twoOfFiveSick() *clinic {
+	c := newClinic(1, 5, 1)
+	c.ailments[0] = delayed(30 * ms)
+	c.pass(5 * time.Second)
+	c.ailments[1] = lossy(0.05)
+	c.pass(10 * time.Second)
+	return c
+}
+
+func TestASickNodeThatKeepsItsShardsGetsMoreOnlyIfNobodyElseCanTakeThem(t *testing.T) {
+	c := twoOfFiveSick()
+	had := c.owned(1)
+	c.members[4].Draining = true
+	if c.pass(roundEvery); !c.Sick.Has("n1") || c.owned(4) > 0 || c.owned(1) > had {
+		t.Errorf("it had %d shards and has %d, and the draining node has %d; the sick are %+v", had, c.owned(1), c.owned(4), c.Sick)
+	}
+	c.members[2].Draining, c.members[3].Draining = true, true
+	if c.pass(time.Second); c.owned(2)+c.owned(3) > 0 {
+		t.Errorf("the last healthy nodes cannot be drained; the sick are %+v", c.Sick)
+	}
+}
+
+func TestTheWorseOfTwoSickNodesGivesUpItsShards(t *testing.T) {
+	suite.KnownIssue(t)
+	if c := twoOfFiveSick(); c.owned(1) > 0 {
+		t.Errorf("it has %d shards; the sick are %+v", c.owned(1), c.Sick)
+	}
+}
+
+func TestTheOnlyCrowdedOwnerIsSickIfItLacksCPU(t *testing.T) {
+	suite.KnownIssue(t)
+	c := newClinic(1, 16, 1)
+	hot := c.ownerOf(0)
+	c.loads[0], c.crowded[hot], c.ailments[hot] = 20_000, true, stalling(90*ms, 100*ms)
+	if c.pass(30 * time.Second); !c.Sick.Has(c.members[hot].Addr) {
+		t.Error("it has a tenth of a core, and is not sick")
+	}
+}
+
+// Each has a single peer, and a packet that is lost twice looks like a stall.
+func TestThreeNodesThatAllLosePacketsSeldomFindOneSick(t *testing.T) {
+	suite.Long(t)
+	var verdicts []string
+	for seed := range uint64(6) {
+		c := newClinic(seed, 3, 1)
+		c.weather = lossy(0.05)
+		c.pass(10 * time.Minute)
+		verdicts = append(verdicts, c.verdicts...)
+	}
+	if len(verdicts) > 1 {
+		t.Errorf("in an hour, the verdicts are %v", verdicts)
+	}
+}
+
 func TestANodeThatIsWellGetsShardsGradually(t *testing.T) {
 	c := newClinic(1, 6, 1)
 	c.ailments[5] = lossy(0.02)

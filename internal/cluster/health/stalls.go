@@ -38,15 +38,22 @@ func (s *stalls) recentStalls(now clock.Time) int {
 
 // keepsStalling is rule 4. It returns the least length of the stalls that count, or 0.
 // If other nodes stall too, the fault is the network's or the observer's.
+// So it is if most peers lose packets: now and then one is lost twice or more, and TCP then waits as long as a stall lasts.
 func (o *Observer) keepsStalling(n *observed, peers []*observed, now clock.Time) time.Duration {
 	if len(n.all) == 0 || !within(n.all[len(n.all)-1], window, now) {
 		return 0
 	}
-	var stalledPeers, othersStalls int
+	var stalledPeers, lossyPeers, othersStalls int
 	for _, peer := range peers {
 		if within(peer.long[1], firstWait, now) {
 			stalledPeers++
 		}
+		if !peer.Sick && peer.lateIn[steps-1] >= 2 {
+			lossyPeers++
+		}
+	}
+	if lossyPeers > len(peers)/2 {
+		return 0
 	}
 	if within(n.long[1], window, now) && within(n.long[0], longestWait, now) && stalledPeers <= len(peers)/4 {
 		return LongStall

@@ -123,8 +123,8 @@ func (p *prober) giveUp(l *link, awake, now clock.Time) {
 
 // forget is for an incarnation that has ended. If it is silent and its connection stands, it was ended for standing still.
 // That is a long stall, though the probe may have left too late to see all of it.
-func (p *prober) forget(l *link, now clock.Time) {
-	if silence := now.Sub(l.sent); l.awaited && !l.ended.Load() && silence > ownStall {
+func (p *prober) forget(l *link, awake, now clock.Time) {
+	if silence := now.Sub(l.sent); l.awaited && l.sent >= awake && !l.ended.Load() && silence > ownStall {
 		p.observer.Note(l.to.Addr, max(silence, health.LongStall+ownStall), now)
 	}
 	l.hangUp()
@@ -181,7 +181,7 @@ func (p *prober) review(awake, now clock.Time) {
 	}
 	for id, l := range p.links {
 		if !listed[id] {
-			p.forget(l, now)
+			p.forget(l, awake, now)
 			delete(p.links, id)
 		}
 	}
