@@ -54,6 +54,16 @@ func newBedWithIdleLimit(seed uint64, roundTrip, idleLimit time.Duration) *bed {
 	return d
 }
 
+// newSmallBed has no clients yet, and a budget that a test will not meet.
+func newSmallBed(config Config) *bed {
+	d := new(bed)
+	config.Latency, config.Memory = time.Millisecond/2, 1<<30
+	config.Limits = func(keyspace.Table) held.Limits { return held.Limits{Budget: 10_000} }
+	d.World = New(config, rand.New(rand.NewPCG(1, 0)), d)
+	d.run(time.Second)
+	return d
+}
+
 func (d *bed) run(length time.Duration) {
 	for end := d.Now + length; d.Now < end; {
 		d.Step()

@@ -191,3 +191,28 @@ func TestAFolderThatReturnsLateBringsBackNoUnansweredPrepare(t *testing.T) {
 		t.Error("it is attached, though a rival has had its key")
 	}
 }
+
+// A new standby begins a new log. While the image of a branch is being read for that, its transaction has it list a further shard.
+func TestPreparedLocksOutliveAPowerCutThoughTheirBranchChangedOnItsWayIntoALog(t *testing.T) {
+	t.Parallel()
+	d, home := newSmallBed(Config{Nodes: 3, Shards: 64, Standbys: true, Slice: 1}), wire.Home("x", 64)
+	x := d.begin(d.AddClient(holder.DefaultLease))
+	d.run(time.Second)
+	for key := range 1000 {
+		d.take(x, home, key)
+	}
+	must(0, d.outcomeOf(x.prepare, "x"))
+	before := d.Record(home)
+	d.ReplaceStandby(home)
+	d.runUntil(func() bool { return d.Record(home).Standby != before.Standby })
+	d.run(5 * time.Millisecond)
+	d.take(x, (home+1)%64, 1)
+
+	d.StopAll(true, time.Second)
+	d.run(10 * time.Second)
+	heir := d.begin(d.AddClient(holder.DefaultLease))
+	d.run(time.Second)
+	if err := d.outcomeOf(heir.attach, "x"); err != nil || heir.Locked() != 1001 {
+		t.Errorf("after the power cut, Attach gets %d keys, and %v", heir.Locked(), err)
+	}
+}
