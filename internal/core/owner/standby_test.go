@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -301,4 +302,22 @@ func TestAFrozenShardNamesNoCandidateThatHasDroppedItsCopy(t *testing.T) {
 	a.adrift = false
 	s.restoreEtcd()
 	s.wantStandby("")
+}
+
+// B hears late that it was to be the owner. By then A has the shard back, and has named B as its standby.
+func TestAStandbyKeepsItsCopyThoughAnOlderRecordGivesItTheShard(t *testing.T) {
+	s, a, b := newPair(t)
+	p := a.connect(1)
+	s.ok(p, durable(lockOf(1, 1, 1)))
+	b.stale = true
+	s.move(b)
+	old := s.record
+	s.write(old.Failover(""))
+	s.name(b)
+	b.Steer(0, s.self(b), old, b.now)
+	b.stale = false
+	s.settle()
+	if s.failover(); !slices.Equal(b.contents(), a.contents()) || len(b.contents()) == 0 {
+		t.Errorf("the owner had %q, and its standby takes over with %q", a.contents(), b.contents())
+	}
 }
