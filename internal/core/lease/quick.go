@@ -90,6 +90,12 @@ func (g *Grantee) briefest(now clock.Time) time.Duration {
 	return g.setting + g.sparseness()
 }
 
+// mayPassForQuick reports whether the setting is no longer quick, and the coordinators may not have heard so from this node.
+// They would suspect it long before its next request at the slower pace.
+func (g *Grantee) mayPassForQuick() bool {
+	return g.setting >= QuickBelow && g.lastQuick != 0 && g.answered() <= g.lastQuick
+}
+
 // quickInterval is the time between two requests for a quick lease.
 func (g *Grantee) quickInterval() time.Duration { return spaced(g.setting/asksPerQuickLease, g.owners) }
 

@@ -151,3 +151,16 @@ func TestANewShardWaitsForNothingWhileTheLeaseShortens(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOwnerKeepsTheQuickPaceUntilItIsHeardUnderALongerLease(t *testing.T) {
+	b := newQuickBench()
+	b.Follow(List{"g", 1}, []string{"a", "b", "c"}, Max)
+	b.now = b.Due()
+	if r := b.askOnce(); r.Quick || b.Due().Sub(b.now) > Min/asksPerQuickLease {
+		t.Errorf("%v is lost, and the next request follows in %v", r, b.Due().Sub(b.now))
+	}
+	b.run(Min, "a", "b", "c")
+	if b.askOnce("a", "b", "c"); b.Due().Sub(b.now) != b.Interval() {
+		t.Errorf("it has been heard, and asks again in %v", b.Due().Sub(b.now))
+	}
+}
