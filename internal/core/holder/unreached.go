@@ -54,6 +54,9 @@ func (r *route) isUnreached(now clock.Time) bool {
 	return r.isAway(now) && r.downSince != 0 && now.Sub(r.downSince) >= giveUpAfter && !isHeard
 }
 
+// timeToTry is what a client gets to reach an owner that it has only just heard of: the longest pause between dials, and the next dial.
+const timeToTry = wire.RenewEvery + wire.LongAfter
+
 // cutOff handles CUT_OFF.
 func (h *Holder) cutOff(reply *wire.Reply) {
 	t := h.txns.get(reply.Txn)
@@ -61,6 +64,9 @@ func (h *Holder) cutOff(reply *wire.Reply) {
 		return
 	}
 	r := &h.routes[reply.Shard]
+	if h.now.Sub(r.heardOf) < timeToTry {
+		return
+	}
 	isThere := func(p *part) bool { return p.branch.route == r }
 	for _, c := range t.locking.snapshot() {
 		if c.txn != t || c.state != asking {

@@ -163,7 +163,7 @@ func (f *Feed) Receive(order *wire.Order, now clock.Time) {
 	case order.Step == wire.Order_VOUCH:
 		s.look(now, func() { s.vouch(f) })
 	case order.Step == wire.Order_SERVED:
-		raise(&s.elsewhere.servedUntil, now.Add(wire.Patience))
+		s.noteServed(order, now)
 	default:
 		f.obey(s, order, now)
 	}

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"rowlock/internal/clock"
@@ -35,6 +36,18 @@ func (s *shard) answerUnreached(b *branch, r *wire.Request) {
 	}
 }
 
+// noteServed takes in another owner's answer. If the client has looked in the wrong place, it is told the right one before any CUT_OFF.
+func (s *shard) noteServed(order *wire.Order, now clock.Time) {
+	o := s.o
+	o.mu.Lock()
+	isNews := order.Epoch > o.routes[s.number].GetEpoch()
+	o.mu.Unlock()
+	if isNews {
+		o.SetRoutes([]*wire.Route{{Shard: order.Shard, Epoch: order.Epoch, Addr: strings.Clone(order.Addr)}})
+	}
+	raise(&s.elsewhere.servedUntil, now.Add(wire.Patience))
+}
+
 // mayBeAwaited allows for another client's call that cannot reach this shard. Each member of a cycle may be cut off from the next.
 func (s *shard) mayBeAwaited(b *branch) bool {
 	return s.now < s.soughtUntil || s.reporter.Awaited(b.locks)
@@ -53,10 +66,10 @@ const foundAfter = wire.MaxTrust - wire.Patience
 func (s *shard) vouch(f *Feed) {
 	o := s.o
 	o.mu.Lock()
-	inContact := o.contact.isSound(s.now)
+	inContact, addr := o.contact.isSound(s.now), o.route(s.number).GetAddr()
 	o.mu.Unlock()
 	if s.state == serving && s.now.Sub(s.openedAt) >= foundAfter && o.leased(s.now) && inContact && !o.behind(s.now) {
 		s.soughtUntil = s.now.Add(wire.Patience)
-		f.answer(&wire.Report{Shard: uint32(s.number), Epoch: s.epoch, Vouches: true})
+		f.answer(&wire.Report{Shard: uint32(s.number), Epoch: s.epoch, Vouches: true, Addr: addr})
 	}
 }

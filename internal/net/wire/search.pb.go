@@ -98,7 +98,7 @@ const (
 	Order_PASS Order_Step = 6
 	// Answer only if the shard is being served, and its clients have had time to find it.
 	Order_VOUCH Order_Step = 7
-	// The shard's owner has just done so.
+	// The shard's owner has just done so. It comes with that owner's epoch and address, since the receiver's map may be stale.
 	Order_SERVED Order_Step = 8
 )
 
@@ -362,8 +362,9 @@ type Report struct {
 	Promoted bool `protobuf:"varint,8,opt,name=promoted,proto3" json:"promoted,omitempty"`
 	// The shard is another node's, and a client cannot reach it. That node is sent VOUCH. If it has just vouched, the answer is SERVED.
 	Unreached bool `protobuf:"varint,9,opt,name=unreached,proto3" json:"unreached,omitempty"`
-	// The answer to VOUCH.
-	Vouches       bool `protobuf:"varint,10,opt,name=vouches,proto3" json:"vouches,omitempty"`
+	// The answer to VOUCH, with the address that clients are given for the node.
+	Vouches       bool   `protobuf:"varint,10,opt,name=vouches,proto3" json:"vouches,omitempty"`
+	Addr          string `protobuf:"bytes,11,opt,name=addr,proto3" json:"addr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +469,13 @@ func (x *Report) GetVouches() bool {
 	return false
 }
 
+func (x *Report) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
 // One step of a cycle: a wait, and a transaction that is thought to be in its way.
 type Hop struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -556,7 +564,8 @@ type Order struct {
 	Hops  []*Hop                 `protobuf:"bytes,5,rep,name=hops,proto3" json:"hops,omitempty"`
 	Cycle *Cycle                 `protobuf:"bytes,6,opt,name=cycle,proto3" json:"cycle,omitempty"`
 	// The cycle may have stood through a failover, so its victim gets no more grace than safety needs.
-	Overdue       bool `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue       bool   `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Addr          string `protobuf:"bytes,8,opt,name=addr,proto3" json:"addr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,6 +647,13 @@ func (x *Order) GetOverdue() bool {
 		return x.Overdue
 	}
 	return false
+}
+
+func (x *Order) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
 }
 
 // The answer to the order with the same id.
@@ -727,7 +743,7 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\x05NEEDS\x10\x01\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\b\n" +
-	"\x04HELD\x10\x03\"\xa3\x02\n" +
+	"\x04HELD\x10\x03\"\xb7\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -739,13 +755,14 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\bpromoted\x18\b \x01(\bR\bpromoted\x12\x1c\n" +
 	"\tunreached\x18\t \x01(\bR\tunreached\x12\x18\n" +
 	"\avouches\x18\n" +
-	" \x01(\bR\avouches\"m\n" +
+	" \x01(\bR\avouches\x12\x12\n" +
+	"\x04addr\x18\v \x01(\tR\x04addr\"m\n" +
 	"\x03Hop\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x04R\x04wait\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\x06R\x06client\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\x04R\x04part\x12\x14\n" +
-	"\x05shown\x18\x05 \x01(\bR\x05shown\"\xcc\x02\n" +
+	"\x05shown\x18\x05 \x01(\bR\x05shown\"\xe0\x02\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
@@ -753,7 +770,8 @@ const file_rowlock_wire_search_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12%\n" +
 	"\x04hops\x18\x05 \x03(\v2\x11.rowlock.wire.HopR\x04hops\x12)\n" +
 	"\x05cycle\x18\x06 \x01(\v2\x13.rowlock.wire.CycleR\x05cycle\x12\x18\n" +
-	"\aoverdue\x18\a \x01(\bR\aoverdue\"m\n" +
+	"\aoverdue\x18\a \x01(\bR\aoverdue\x12\x12\n" +
+	"\x04addr\x18\b \x01(\tR\x04addr\"m\n" +
 	"\x04Step\x12\b\n" +
 	"\x04PONG\x10\x00\x12\t\n" +
 	"\x05CHECK\x10\x01\x12\v\n" +

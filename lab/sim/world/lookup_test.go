@@ -3,11 +3,13 @@
 package world
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/net/wire"
 )
 
 func TestAClientFindsAMovedShardThoughItsOnlyNodeHasAnOldMap(t *testing.T) {
@@ -65,5 +67,28 @@ func TestRepliesFromBeforeABreakDoNotPutOffTheNextConnection(t *testing.T) {
 	d.After(4*time.Millisecond, func() { k.up.held = Forever })
 	if d.run(3 * time.Second); holding.Cause() != nil {
 		t.Errorf("a break of %v has cost it: %v", lasts, holding.Cause())
+	}
+}
+
+// The client reaches only one owner, whose map is stale. It may not dial the third node, which owns nothing by that map.
+func TestNoCallIsCutOffFromAnOwnerThatAStaleMapHasHidden(t *testing.T) {
+	d := newSmallBed(Config{Nodes: 3, Shards: 2})
+	stale, former := d.etcd.shards[0].owner.node, d.etcd.shards[1].owner.node
+	next := d.Nodes[slices.IndexFunc(d.Nodes, func(n *Node) bool { return n != stale && n != former })]
+	c := d.AddClient(holder.DefaultLease, stale.Name)
+	d.run(time.Second)
+	settlement, payment := d.begin(c), d.begin(c)
+	settlement.Durable = true
+	d.take(settlement, 0, 1)
+	d.take(payment, 0, 2)
+	payment.lock(0, keyspace.Exclusive, 1, ignore)
+
+	d.Stale(stale, time.Minute)
+	d.Partition(c.Host, former.Host, time.Minute)
+	d.Move(1, next, func(_, _ *Node) {})
+	d.run(100 * time.Millisecond)
+	outcome := settlement.outcomeOf(1, 1)
+	if d.run(wire.CycleBound); *outcome != nil {
+		t.Errorf("its call for a shard that it could have reached: %v", *outcome)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock/list"
@@ -45,6 +46,7 @@ type source struct {
 
 	overdueUntil clock.Time // see wire.Order
 	servedUntil  clock.Time // its owner has vouched for that
+	addr         string     // that its owner gave then
 }
 
 // Open returns a new feed. Its orders go to send, which must not re-enter the searcher.
@@ -73,7 +75,7 @@ func (f *Feed) Receive(r *wire.Report, now clock.Time) error {
 		f.askAfter(r.Shard, now)
 	case r.Vouches:
 		if src != nil {
-			src.servedUntil = now.Add(wire.Patience)
+			src.servedUntil, src.addr = now.Add(wire.Patience), strings.Clone(r.Addr)
 		}
 	case r.Finding != nil:
 		s.hear(r.Finding, now)
@@ -89,7 +91,7 @@ func (f *Feed) Receive(r *wire.Report, now clock.Time) error {
 func (f *Feed) askAfter(shard uint32, now clock.Time) {
 	for _, src := range f.s.sources[shard] {
 		if src.order(&wire.Order{Step: wire.Order_VOUCH}); now < src.servedUntil {
-			f.send(&wire.Order{Step: wire.Order_SERVED, Shard: shard})
+			f.send(&wire.Order{Step: wire.Order_SERVED, Shard: shard, Epoch: src.epoch, Addr: src.addr})
 		}
 	}
 }
