@@ -129,7 +129,7 @@ func (r *record) gives(mode keyspace.Mode, a *Ask) hold {
 		return loosely
 	case r.form == Coarsened:
 		return coarsely
-	case r.call < a.floor(), r.form == Explicit && r.savepoint <= a.Call && r.hasReturned(a): // no rollback can part the two
+	case r.call < a.floor(), r.form == Explicit && r.savepoint <= a.Savepoint && r.hasReturned(a): // no rollback can part the two
 		return firmly
 	}
 	return loosely

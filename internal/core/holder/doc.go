@@ -30,6 +30,7 @@
 //     waits for the refused part, and tries the rest again. A part that would coarsen goes last.
 //  5. A waiting call gives back its other parts when its owner tells it to step aside, when they are recalled, or when a shard is away.
 //     After [wire.LongAfter], or under a longer lease at once, it leaves a shadow at each part that it neither holds nor awaits.
+//     A refused TRY can stay as one: see [wire.Request.LeavesShadow].
 //  6. A call is open until it is handed back, and one that fails sends its UNDOs before any floor passes it.
 //  7. An aborted transaction keeps its locks until its grace ends, and at least until the latest HeldUntil.
 //  8. No step takes time in proportion to a call's keys. Packing them is left to the caller's goroutine.

@@ -63,3 +63,14 @@ func CheckLease(lease time.Duration) error {
 	}
 	return nil
 }
+
+// LeavesShadow reports whether r, if it is a TRY and is refused, stays at its owner as a shadow. Both ends go by this.
+//
+// A refused call will wait for that part, but no owner knows so until the client has had the answer and asked again. For a near client
+// that is a moment. A cycle could be hidden for too long if the call is slow already, its client is far, or its answer waits for a standby.
+// Under a longer lease than the default, the client could also fail meanwhile, and its other parts would outlast the cycle's time.
+func (r *Request) LeavesShadow(lease time.Duration) bool {
+	hasOtherLocks := r.Holder && !r.EmptyHanded
+	mayBeSlow := time.Duration(r.AgeNs) >= LongAfter || r.DistanceNs > 0 || r.Mirror
+	return r.Manner == Manner_TRY && (lease > DefaultLease || hasOtherLocks && mayBeSlow)
+}

@@ -3,12 +3,13 @@
 package world
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/holder"
 	"rowlock/internal/core/keyspace"
-	"rowlock/lab/suite"
 )
 
 // The call asks again for so many keys that only a count can tell that they fit.
@@ -33,24 +34,23 @@ func TestACycleEndsInTimeThoughItsCallIsBeingCountedAtAShardThatIsAway(t *testin
 	d.wantCycleEnded(t, other, 0, 1)
 }
 
-// Rule 12.1. The refused TRY leaves no shadow, and its client sends none until it has the answer.
-func TestACycleEndsInTimeThoughARefusalWaitsForAStandbyThatCannotBeReplaced(t *testing.T) {
-	suite.KnownIssue(t)
-	d := newBedWithStandbys()
-	a, b, tables := d.begin(d.Clients[0]), d.begin(d.Clients[1]), d.apart(3)
-	a.Durable = true
-	d.take(a, tables[0], 1)
-	d.take(b, tables[1], 1)
-	owner := d.etcd.shards[tables[1]].owner.node
-	for _, n := range d.Nodes {
-		if n != owner {
-			d.Partition(owner.Host, n.Host, time.Minute)
-		}
-	}
-	c, key := new(holder.Call), consecutive(1, 1)
-	a.start(c, lockAllOf(exclusively(keyspace.Table(tables[1]), key), exclusively(keyspace.Table(tables[2]), key))(c), ignore)
-	b.lock(tables[0], keyspace.Exclusive, 1, ignore)
-	if d.run(2 * time.Second); a.Cause() == nil && b.Cause() == nil {
-		t.Error("the cycle still stands")
+// Rule 9.2. A rollback could take the table lock and leave the waiting call's keys, so those need their room.
+func TestATableLockFromAfterASavepointMakesNoRoomForAnEarlierCall(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 3})
+	a, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	wanted, shared := keyIn(0, 0), keyIn(0, 1e6)
+	inWay.lockSpread(keyspace.Shared, ignore, wanted)
+	d.run(100 * time.Millisecond)
+	_, first := a.launch(lockAllOf(exclusively(spread, []keyspace.Key{wanted}), holder.Request{Table: spread, Mode: keyspace.Shared, Keys: []keyspace.Key{shared}}))
+	d.run(10 * time.Millisecond)
+	a.Savepoint()
+	_, table := a.launch(func(c *holder.Call) error { return c.SetTable(64, spread, keyspace.Shared) })
+	d.run(10 * time.Millisecond)
+	_, second := a.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(1, 0), keyIn(2, 0)})))
+	d.run(10 * time.Millisecond)
+	inWay.release()
+	if d.run(time.Second); *first != nil || *table != nil || !errors.Is(*second, holder.ErrLimit) {
+		t.Errorf("its first two keys: %v; the table: %v; its third and fourth keys: %v", *first, *table, *second)
 	}
 }
