@@ -95,6 +95,9 @@ func (s *Shard) mayBeDue(w *Wait) bool {
 	return w.looked == 0 || w.looked != s.upsets && (s.runQueue.first() != nil || s.wakeQueue.line.first() != nil)
 }
 
+// HasStaleSeal reports whether w has been woken, and still reserves no more than the range that last blocked it allowed.
+func (w *Wait) HasStaleSeal() bool { return w.scope.sealed() && w.Branch.shard.mayBeDue(w) }
+
 // hurry wakes a call that another has queued behind, if it may be in the wake queue. That costs it one needless look at most.
 func (s *Shard) hurry(w *Wait) {
 	if s.wakeQueue.line.first() != nil && w.behind == nil && s.mayBeDue(w) {
