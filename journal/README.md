@@ -289,6 +289,7 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 | [checking-the-promises](checking-the-promises.md) | an independent check |
 | [checked-from-outside](checked-from-outside.md) | the same for queues, yielding and short leases, with a load of its own: it found a jam |
 | [checked-before-release](checked-before-release.md) | every promise again on the final code, on one machine and on ten |
+| [known-causes](known-causes.md) | a sweep tells open bugs from new ones by the run's facts, and a run goes on past them |
 | [checking-the-checkers](checking-the-checkers.md) | seeds in which trouble lasts, nodes with the race detector, and what CI still cannot require |
 | [checked-after-the-review](checked-after-the-review.md) | every promise again after the fixes of a hundred bugs, with upgrades, TLS, pgfence and TypeScript |
 | [stored-data-checked-from-outside](stored-data-checked-from-outside.md) | pgfence under faults and moves, stops, the API's limits, and a verdict on each changed test |

@@ -7,6 +7,7 @@ import (
 	"io"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,8 @@ func init() {
 		Short: "Try the protocol against its promises in a deterministic simulator",
 		Long: "Runs the production owners and clients in virtual time, under faults chosen by each seed, while an oracle\n" +
 			"checks every step. With --seed it replays one seed and prints all that happens in it.\n" +
-			"Exits 0 only if no promise was broken.",
+			"Failures are counted by their causes, so that a new bug stands out from the known ones.\n" +
+			"Exits 0 only if no promise was broken, for whatever cause.",
 		Example: "  rowlock-lab sim --seeds 100000\n  rowlock-lab sim --seed 42 | less",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -36,9 +38,10 @@ func init() {
 			debug.SetMemoryLimit(2 << 30)
 			began := time.Now()
 			counts, violations := sim.Sweep(cmd.Context(), first, seeds, parallel, cmd.OutOrStdout())
-			fmt.Fprintf(cmd.OutOrStdout(), "%s\n%d violations, in %v\n", counts, len(violations), time.Since(began).Round(time.Millisecond))
+			fmt.Fprintf(cmd.OutOrStdout(), "%s\n%d violations, in %v\n%s\n", counts, len(violations), time.Since(began).Round(time.Millisecond), sim.Tally(violations))
 			if len(violations) > 0 {
-				return fmt.Errorf("%w; to see how, run rowlock-lab sim --seed %d", errBroken, violations[0].Seed)
+				unknown := slices.IndexFunc(violations, func(v *sim.Violation) bool { return v.Cause == "" })
+				return fmt.Errorf("%w; to see how, run rowlock-lab sim --seed %d", errBroken, violations[max(unknown, 0)].Seed)
 			}
 			return cmd.Context().Err()
 		},

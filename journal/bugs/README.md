@@ -21,6 +21,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [The libraries stay at a cut-off node after a rollback](the-libraries-stay-at-a-cut-off-node-after-a-rollback.md) |
 |  | [A full start waits for keepers that it should have forgotten](a-start-waits-for-keepers-that-are-gone.md) |
 |  | [A far client that must still connect misses a promotion](a-far-client-that-must-connect-misses-a-promotion.md) |
+|  | [A far client's cycle can need too many round trips](a-far-clients-cycle-needs-too-many-round-trips.md) |
+|  | [A refusal that waits for a standby keeps its cycle](a-refusal-waits-for-a-standby.md) |
 |  | [Some cycles escape the rule for silent clients](some-cycles-escape-the-rule-for-silent-clients.md) |
 |  | [A hung database drains the ledger's other pools](a-hung-database-drains-the-ledgers-other-pools.md) |
 |  | [A node with thousands of shards can take longer to stop than it is given](a-stop-with-thousands-of-shards-outlasts-its-timeout.md) |
@@ -266,6 +268,13 @@ These are fixed.
 |  | [Above 32,768 keys, keep-gaps can close a wide gap](a-sample-can-close-a-wide-gap.md) |
 |  | [Beside a waiting call, hundreds of ranges gave a false ErrLimit, or a request that was too long](many-ranges-beside-a-wait-were-not-relied-on.md) |
 |  | [The tests' etcd panicked as it stopped](the-tests-etcd-panicked-as-it-stopped.md) |
+|  | [An old record made a standby drop its copy](an-old-record-made-a-standby-drop-its-copy.md) |
+|  | [Leaving the quick lease could replace a healthy owner](leaving-the-quick-lease-replaced-a-healthy-owner.md) |
+|  | [A stale map failed a call whose client had no fault](a-stale-map-failed-a-call.md) |
+|  | [A refused `TRY` hid its cycle for a round trip or more](a-refused-try-hid-its-cycle.md) |
+|  | [A pass at a busy key was not counted](a-pass-at-a-busy-key-was-not-counted.md) |
+|  | [A disk dropped a prepared branch that changed while its image was read](a-disk-dropped-a-branch-that-changed-during-its-image.md) |
+|  | [A count relied on a range that an earlier call could not](a-count-relied-on-a-range-that-an-earlier-call-could-not.md) |
 |  | [A candidate that had dropped its copy was named as the standby](a-candidate-without-its-copy-was-named.md) |
 |  | [The ledger believed an error that came after its commit](the-ledger-believed-an-error-after-its-commit.md) |
 |  | [A crowded standby discarded its copy of prepared locks](a-crowded-standby-discarded-prepared-locks.md) |

@@ -9,6 +9,7 @@ Ids: none (found later). State: open.
 | case | the cycle stands for |
 | --- | --- |
 | A client falls silent, and over 0.75 s later the owner where it is awaited fails or loses its lease. | 2.1 s on real processes, and by calculation up to 2.8 s |
+| A client is back for a moment, and fails again before it has sent its call. Or the clients of two members fail in turn. | up to 2 s from the last fault |
 | No owner has any of the cycle's calls, and some member's client is also silent where it holds its locks. | until a lease ends, or a call gives up after 10 s |
 | A caller of the public API is silent, and its call has not reached its node. | its lease |
 | A paused prepared member's wait ends with a planned move. Carried waits ended that cycle in 164 ms. | until its client is back |
@@ -33,6 +34,6 @@ To keep the 2 s, an awaited transaction would have to be aborted after 0.8 s of 
 - A node could report its silent callers to the owners. But a long lease is the documented way to use the API by hand, with no renewals, and that example's first transaction would be aborted.
 - A move could carry the waits of prepared branches. That brings back `owner/carry.go`, whose stale waits made false victims.
 
-**Tests.** `TestAFailoverLateInASilenceDoesNotProlongItsCycle`, `TestACycleEndsInTimeThoughOneMemberIsSilentAndTheOtherMissesItsOwner` and `TestAMoveHidesNoCycleThroughAPausedPreparedMember` in `lab/sim/world`, and `TestASilentCallerWithALongLeaseHoldsUpNoOtherHolder` in `internal/node/gateway`, are marked as expected to fail.
+**Tests.** `TestAFailoverLateInASilenceDoesNotProlongItsCycle`, `TestACycleEndsInTimeThoughItsClientPausesAndThenCannotHear`, `TestACycleEndsInTimeThoughOneMemberIsSilentAndTheOtherMissesItsOwner` and `TestAMoveHidesNoCycleThroughAPausedPreparedMember` in `lab/sim/world`, and `TestASilentCallerWithALongLeaseHoldsUpNoOtherHolder` in `internal/node/gateway`, are marked as expected to fail.
 
-**A second model's reading.** The three steps show a conflict, but not that the 2 s must lose it. Rule 17.2's pause and rule 17.5's longer lease both rank below them. Step 3 also overlooks that the waiter's call could fail with no victim, as under rule 12.7. All four cases stay open.
+**A second model's reading.** The three steps show a conflict, but not that the 2 s must lose it. Rule 17.2's pause and rule 17.5's longer lease both rank below them. Step 3 also overlooks that the waiter's call could fail with no victim, as under rule 12.7. All the cases stay open.

@@ -50,6 +50,7 @@ type call struct {
 	heldIn     uint64  // the shards where its transaction held locks when it last sent an UNDO
 	withdrawn  uint64  // the shards where an UNDO is the last that it has sent
 	wasGranted bool    // an owner has had a record of it
+	gaveBack   bool    // before its context ended, and it has not asked again
 	coarsened  bool    // a part that was allowed to coarsen has been granted, and there is such a range
 	reordered  bool    // it may pass others, to end a cycle of queues
 	mustFail   bool    // an Unlock has gone ahead beside it

@@ -82,7 +82,7 @@ func (r *run) checkOpening(shard int, was *view) {
 		r.counts.Claims++
 	}
 	for _, b := range v.branches {
-		if !was.has(b.txn) && !(isClaim && b.txn.mayComeBack()) {
+		if !was.has(b.txn) && !(isClaim && b.txn.mayComeBack(shard, v)) {
 			r.fail(NoRevival, "%s opens shard %d with %s", n.Name, shard, b.txn)
 		}
 		if !record.Inherit {

@@ -56,8 +56,9 @@ type outage struct {
 // auditCycles looks for a cycle that has stood too long. No client's fault is an excuse for one that the owners have.
 func (r *run) auditCycles() {
 	r.noteOutage()
-	needs := r.findNeeds()
-	for needs = onCycles(needs); len(needs) > 0; needs = onCycles(needs) {
+	needs := onCycles(r.findNeeds())
+	r.noteHeldRefusals(needs)
+	for ; len(needs) > 0; needs = onCycles(needs) {
 		// Without the youngest needs there may be an older cycle.
 		var since time.Duration
 		var shards uint64
@@ -72,7 +73,7 @@ func (r *run) auditCycles() {
 				r.needs[n.need] = r.Now
 			}
 		case age > cycleBound+grown:
-			r.fail(Broken, "%s, after %v, and %v without an owner or a searcher: %v", r.diagnose(needs), age, lost, needs)
+			r.failLate(lateCycle{needs, shards, since, age - cycleBound - grown}, lost)
 		case grown == 0:
 			r.counts.LongestCycle = max(r.counts.LongestCycle, age)
 		}
@@ -251,7 +252,7 @@ func (v *view) isBlocked(a *ask) bool {
 func (r *run) knownNeeds(yield func(need)) {
 	for _, t := range r.open {
 		for _, c := range t.calls {
-			if !c.canWait() || c.state != out || t.cause != nil || len(t.granted) == 0 {
+			if !c.canWait() || c.state != out || c.Err != nil || t.cause != nil || len(t.granted) == 0 {
 				continue
 			}
 			for _, q := range c.requests {

@@ -185,4 +185,8 @@ func (r *run) mayAwaitMark(t *txn) bool {
 
 // mayComeBack reports whether a shard that a holder claims may have a branch of t, though the owner before had none.
 // Only one holder need have a Prepare, a Release or a kill that has not been answered. Whatever was answered is judged by other promises.
-func (t *txn) mayComeBack() bool { return t.stage != unprepared && !t.released && !t.settled }
+// An heir does not release a branch that no other lists yet, which has no locks.
+func (t *txn) mayComeBack(shard int, v *view) bool {
+	isUnlisted := t.attachedIn&(1<<shard) == 0 && !slices.ContainsFunc(v.holds, func(h hold) bool { return h.txn == t })
+	return t.stage != unprepared && !t.released && (!t.settled || isUnlisted)
+}

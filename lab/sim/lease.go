@@ -110,7 +110,7 @@ func (r *run) harmCoordinators() {
 	case 3:
 		r.Recover(r.OneIn(2))
 	default:
-		r.SetLease(oneOf(r.Rand, lease.Default, time.Second, lease.Max))
+		r.SetLease(oneOf(r.Rand, lease.QuickBelow, lease.Default, time.Second, lease.Max))
 	}
 }
 
@@ -121,7 +121,7 @@ func (p *profile) drawQuickLease(seed uint64) {
 	if dice.IntN(4) > 0 {
 		return
 	}
-	p.cluster.Lease = oneOf(dice, lease.Min, lease.Min, lease.Min, 150*ms, lease.Default, lease.Long)
+	p.cluster.Lease = oneOf(dice, lease.Min, lease.Min, lease.Min, 150*ms, lease.Default, lease.Max)
 	p.leaseChanges, p.hiccups = oneOf(dice, 0, 0, 1, 4), oneOf(dice, 0, 1, 2, 4)
 	if p.cluster.Lease >= lease.QuickBelow {
 		p.leaseChanges++
@@ -131,7 +131,7 @@ func (p *profile) drawQuickLease(seed uint64) {
 // changeLease goes from a quick lease to a long one or back, and often strikes an owner while the nodes disagree about that.
 func (r *run) changeLease() {
 	if r.ClusterLease() < lease.QuickBelow {
-		r.SetLease(oneOf(r.Rand, lease.Default, lease.Long)) // no client trusts a longer one any further
+		r.SetLease(oneOf(r.Rand, lease.QuickBelow, lease.Default, lease.Long, lease.Max))
 	} else {
 		r.SetLease(lease.Min)
 	}
@@ -180,6 +180,8 @@ func (r *run) auditFailovers() {
 			tolerated = 850 * time.Millisecond
 		} else if failover.Early {
 			tolerated = 35 * time.Millisecond
+		} else if failover.Lease >= lease.QuickBelow && failover.Lease < lease.Default {
+			tolerated -= lease.Default - failover.Lease
 		}
 		if apart < tolerated {
 			r.fail(Justified, "a node was replaced at %v, though it had been out of touch for only %v", failover.From, apart)

@@ -7,6 +7,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
 )
 
@@ -39,6 +40,7 @@ func (r *run) countPasses(v *view, before *sight) {
 				continue
 			}
 			r.counts.Passed++
+			r.Logf("%s passes %s", h.txn, w.call)
 			if p.times++; p.times > int(cmp.Or(r.Bounds.Passes, mostPasses)) {
 				r.fail(FewPasses, "%s has been passed %d times, the last by %s", w.call, p.times, h.txn)
 			}
@@ -65,6 +67,9 @@ func (r *run) passes(l record, w wait, seen time.Duration, before []record) bool
 	}
 	letsThrough := func(o record) bool { // rule 4.9
 		return o.table == w.table && o.form != held.Keys && o.written&w.need.all != 0 && !o.conflicts(l.claim)
+	}
+	if w.lagging && !l.conflicts(claimOf(w.need.all, keyspace.NoKeyUpdate)) { // it does not yet reserve its key against KeyShare (rule 4.3)
+		return false
 	}
 	c := l.txn.callOf(l.number)
 	endsCycle := c.reordered || r.views[w.shard].node.Reordering // rule 13.3

@@ -66,7 +66,7 @@ func wantBroken(t *testing.T, bug planted.Bug) (seed string) {
 
 var mostSeeds = flag.Int("most", 20_000, "how many seeds may be tried for one planted bug")
 
-// TestSeekABrokenPromise is what runs in a build with a bug. It fails at the first seed that breaks the promise.
+// TestSeekABrokenPromise is what runs in a build with a bug. It fails at the first seed that breaks the promise for an unknown cause.
 func TestSeekABrokenPromise(t *testing.T) {
 	if *promise == "" {
 		t.Skip("it needs -promise")
@@ -75,7 +75,7 @@ func TestSeekABrokenPromise(t *testing.T) {
 	for from, n := *first, 1; from < *first+uint64(*seeds); from, n = from+uint64(n), min(2*n, 256) {
 		_, violations := Sweep(t.Context(), from, n, runtime.GOMAXPROCS(0), io.Discard)
 		for _, v := range violations {
-			if others[v.Promise]++; slices.Contains(strings.Split(*promise, "|"), string(v.Promise)) {
+			if others[v.Promise]++; v.Cause == "" && slices.Contains(strings.Split(*promise, "|"), string(v.Promise)) {
 				t.Fatalf("caught by %v", v)
 			}
 		}

@@ -21,6 +21,8 @@ type preparation struct {
 	heir    *world.Client // that is finishing it, or nil
 	handle  uint64        // by which the latest Attach names it
 	raced   bool          // a request of an earlier Attach has arrived since that began: rule 27.7
+
+	attachedIn uint64 // the shards to which that Attach has sent anything
 }
 
 type stage uint8
@@ -68,7 +70,7 @@ func (r *run) finish(t *txn, heir *world.Client) {
 	must(attach.SetAttach(t.String()))
 	release.SetRelease()
 	whole := t.stage == prepared
-	t.taken, t.handle, t.raced = true, attached.Seq, false
+	t.taken, t.handle, t.raced, t.attachedIn = true, attached.Seq, false, 0
 	attach.Data = func() {
 		r.Logf("the Attach of %s returns %v", t, attach.Err)
 		if attach.Err == nil && t.lost != nil && t.stage != finishing {

@@ -9,8 +9,9 @@
 //	what the oracle sees    view.go, graph.go
 //	what it judges    belief.go, outcome.go, victims.go, cycles.go, queues.go, passes.go, yields.go, lease.go, copies.go, mirrors.go, prepared.go, surveys.go
 //	what a fault may cost    excuses.go
+//	which open bug a failure shows    causes.go
 //
-// A run ends at the first [Promise] that is broken, and its seed repeats it exactly:
+// A run ends at the first [Promise] that is broken for no known [Cause], and its seed repeats it exactly:
 //
 //	rowlock-lab sim --seeds 100000    names each seed that breaks one
 //	rowlock-lab sim --seed 42         prints every message and fault of that seed
@@ -82,16 +83,21 @@ const (
 	NoPanic     Promise = "nothing panics"
 )
 
-// A Violation is the first promise that a seed saw broken.
+// A Violation is the first promise that a seed saw broken for no known cause, or else the first of all.
 type Violation struct {
 	Seed    uint64
 	At      time.Duration
 	Promise Promise
 	Detail  string
+	Cause   Cause // empty if it is unknown
 }
 
 func (v *Violation) Error() string {
-	return fmt.Sprintf("seed %d, at %.6f s, broke %q: %s", v.Seed, v.At.Seconds(), v.Promise, v.Detail)
+	cause := "an unknown cause"
+	if v.Cause != "" {
+		cause = fmt.Sprintf("the known cause %q", v.Cause)
+	}
+	return fmt.Sprintf("seed %d, at %.6f s, broke %q for %s: %s", v.Seed, v.At.Seconds(), v.Promise, cause, v.Detail)
 }
 
 // A run is one seed's world, and all that the oracle knows of it.
@@ -102,7 +108,8 @@ type run struct {
 	closures
 	seed     uint64
 	counts   Counts
-	requests int // that the clients have sent
+	requests int        // that the clients have sent
+	known    *Violation // the first that had a known cause
 
 	txns       []*txn // by sequence number, from 1
 	open       []*txn // those that have not ended, or still have something at an owner
@@ -159,19 +166,18 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
+			r.addOwnersCounts(&r.counts) // after a panic a shard's mutex may be held
+			r.Close()
+			violation = r.known
 		case *Violation:
 			violation = p
 		case *meter.LongStep:
-			violation = &Violation{seed, r.Now, ShortSteps, p.Error()}
+			violation = &Violation{Seed: seed, At: r.Now, Promise: ShortSteps, Detail: p.Error()}
 		default:
-			violation = &Violation{seed, r.Now, NoPanic, fmt.Sprintf("%v\n%s", p, debug.Stack())}
+			violation = &Violation{Seed: seed, At: r.Now, Promise: NoPanic, Detail: fmt.Sprintf("%v\n%s", p, debug.Stack())}
 		}
 		counts = r.total()
 		counts.Restored = r.Restored
-		if violation == nil { // otherwise a shard's mutex may be held
-			r.addOwnersCounts(&counts)
-			r.Close()
-		}
 	}()
 	r.Logf("seed %d: %s", seed, &r.profile)
 	r.play()
@@ -179,7 +185,7 @@ func Run(seed uint64, trace io.Writer) (counts Counts, violation *Violation) {
 }
 
 func (r *run) fail(promise Promise, format string, args ...any) {
-	panic(&Violation{r.seed, r.Now, promise, fmt.Sprintf(format, args...)})
+	panic(&Violation{Seed: r.seed, At: r.Now, Promise: promise, Detail: fmt.Sprintf(format, args...)})
 }
 
 const (

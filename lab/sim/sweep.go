@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,4 +113,20 @@ func Sweep(ctx context.Context, first uint64, seeds, parallel int, out io.Writer
 	running.Wait()
 	slices.SortFunc(violations, func(a, b *Violation) int { return cmp.Compare(a.Seed, b.Seed) })
 	return total, violations
+}
+
+// Tally says how many violations each cause has, with the unknown ones last.
+func Tally(violations []*Violation) string {
+	counts := map[Cause]int{}
+	for _, v := range violations {
+		counts[v.Cause]++
+	}
+	var lines strings.Builder
+	for _, cause := range slices.Sorted(maps.Keys(counts)) {
+		if cause != "" {
+			fmt.Fprintf(&lines, "%6d %s\n", counts[cause], cause)
+		}
+	}
+	fmt.Fprintf(&lines, "%6d of an unknown cause", counts[""])
+	return lines.String()
 }

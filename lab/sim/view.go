@@ -56,6 +56,8 @@ type wait struct {
 	need     claim
 	retreats int
 	outside  bool
+	exits    uint8 // so that a wait which has been outside in the middle of a step is not the same afterwards
+	lagging  bool  // the range that sealed it has gone, and its owner has yet to look at it again
 	inTail   bool
 	dated    clock.Time // when its owner takes it to have begun, whatever phase it is in
 	ahead    *ask       // only to time the cycles that a queue's order makes
@@ -93,8 +95,9 @@ type standing struct {
 	waited              []*edge // all that have ever led from it
 	blocked             []*edge // and to it
 	hasWaited           bool
-	condemned           bool // an owner has made it a victim
-	hurried             bool // for a cycle through a shard that had just failed over
+	condemned           bool          // an owner has made it a victim
+	hurried             bool          // for a cycle through a shard that had just failed over
+	refusalHeld         time.Duration // see noteHeldRefusals
 	silencing
 }
 
@@ -110,9 +113,13 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	}
 	if t := r.txn(m.Txn); m.Op == wire.Op_UNDO {
 		r.checkUndoneKeys(t, m)
+		t.noteGivenBack(m)
 		r.noteWithdrawn(t, int(m.Shard), m.Call, m.LastCall)
 	} else if m.Op == wire.Op_PREPARE && m.Txn != t.Seq && m.Prepared.Step != wire.Prepared_FIND {
 		r.noteWithdrawn(t, int(m.Shard), 0, math.MaxUint64)
+		if m.Txn == t.handle {
+			t.attachedIn |= 1 << m.Shard
+		}
 	}
 	if m.Op != wire.Op_LOCK || m.Frame > 0 || m.Call == math.MaxUint64 || len(m.Keys) == 0 { // those only ask what is held
 		return
@@ -128,6 +135,9 @@ func (r *run) Requested(c *world.Client, m *wire.Request) {
 	t.asks[m.Id], a.withdrawn = a, a.withdrawn&^(1<<m.Shard)
 	if a.spans && !m.ExactOnly && m.Manner <= wire.Manner_TRY {
 		r.mayCoarsen[lockID{c, m.Id}] = a.call
+	}
+	if a.gaveBack && m.Manner <= wire.Manner_TRY {
+		a.gaveBack, a.wasGranted = false, false
 	}
 	a.reordered = a.reordered || m.Passes // no view shows a wait that is granted as it passes
 	r.dependOn(t, a.shard)
@@ -263,7 +273,7 @@ func (s *sight) add(l record) {
 func (r *run) readWait(t *txn, w *locktable.Wait) wait {
 	a := t.asks[w.ID]
 	a.reordered = a.reordered || w.Passes()
-	found, tb := wait{ask: a, retreats: w.Retreats(), outside: w.Queuing().Outside, inTail: w.InTail(), dated: w.Began}, &r.tables[a.table]
+	found, tb := wait{ask: a, retreats: w.Retreats(), outside: w.Queuing().Outside, exits: w.Exits, lagging: w.HasStaleSeal(), inTail: w.InTail(), dated: w.Began}, &r.tables[a.table]
 	if ahead := w.Ahead(); ahead != nil {
 		found.ahead = r.txn(ahead.Branch.ID.Seq).asks[ahead.ID]
 	}

@@ -23,15 +23,21 @@ type coordinator struct {
 	revision int        // of the placement that it has followed; 0 until it has read one
 	members  []*incarnation
 	shards   []assignment
-	long     map[*incarnation]bool // the last request that it heard was made while the owner wanted a long lease
+	terms    map[*incarnation]terms // of the last request that it heard
 	started  time.Duration
 	recovery *Fault // or the restart that started it, if any
+}
+
+// terms are what decides for how long a node may be silent after a request for its lease.
+type terms struct {
+	long    bool          // it wanted a long lease
+	setting time.Duration // the cluster's lease, as far as it knew
 }
 
 // startCoordinator starts a process at the given address, which reads etcd before it promises anything.
 func (e *etcd) startCoordinator(name string) *coordinator {
 	w := e.world
-	c := &coordinator{started: w.Now, long: map[*incarnation]bool{}, searcher: search.New(search.Config{Slice: w.Slice, LegHops: w.Slice})}
+	c := &coordinator{started: w.Now, terms: map[*incarnation]terms{}, searcher: search.New(search.Config{Slice: w.Slice, LegHops: w.Slice})}
 	c.Process = w.newProcess(name, Etcd, func() { c.workAt(&c.alarm, c.searcher.Due(), c.search) })
 	e.running = append(slices.DeleteFunc(e.running, func(o *coordinator) bool { return o.Dead }), c)
 	w.Post(&c.Process, &e.Process, func() {
@@ -75,6 +81,9 @@ func (c *coordinator) answer(in *incarnation, r *wire.LeaseRequest) *wire.LeaseR
 		f.To = max(f.To, c.world.Now+slowFailover)
 	}
 	reply := c.grantor.Answer(c.watch.Screen(in.id, r, c.Clock()), c.Clock())
+	if length := time.Duration(reply.LengthNs); length > lease.Long && len(reply.Promised) > 0 {
+		in.node.longLeaseEnds = c.world.Now + length
+	}
 	if f := in.failover; f != nil && len(reply.Promised) > 0 {
 		f.Promised = max(f.Promised, c.world.Now+time.Duration(reply.LengthNs))
 	}
@@ -84,8 +93,8 @@ func (c *coordinator) answer(in *incarnation, r *wire.LeaseRequest) *wire.LeaseR
 // A verdict is what a majority has found. It says how things stood at the vote: the node may be heard again before etcd has it.
 type verdict struct {
 	in      *incarnation
-	returns int  // as the incarnation's record had them
-	long    bool // one of the voters had last heard from it while it wanted a long lease
+	returns int // as the incarnation's record had them
+	terms       // the longest that any of the voters had last heard
 }
 
 // tick has etcd end the incarnations that a majority find overdue.
@@ -98,7 +107,7 @@ func (c *coordinator) tick() {
 		votes, v := 0, verdict{in: in, returns: in.returns}
 		for _, o := range e.running {
 			if !o.Dead && slices.Contains(e.coordinators, o.Name) && slices.Contains(o.watch.Overdue(), id) {
-				votes, v.long = votes+1, v.long || o.long[in]
+				votes, v.long, v.setting = votes+1, v.long || o.terms[in].long, max(v.setting, o.terms[in].setting)
 			}
 		}
 		if votes > len(e.coordinators)/2 && !e.Paused() {
@@ -239,6 +248,16 @@ func (w *World) Recover(others bool) {
 
 // ClusterLease returns the setting.
 func (w *World) ClusterLease() time.Duration { return w.etcd.setting }
+
+// LongLeaseEnds returns when the last lease of over lease.Long ends that any process on the given machines was promised for a shard.
+func (w *World) LongLeaseEnds(hosts Hosts) (end time.Duration) {
+	for _, n := range w.started {
+		if n.Host&hosts != 0 {
+			end = max(end, n.longLeaseEnds)
+		}
+	}
+	return end
+}
 
 // SetLease changes the cluster's lease.
 func (w *World) SetLease(d time.Duration) {

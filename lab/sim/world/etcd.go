@@ -99,7 +99,7 @@ func (e *etcd) end(v verdict, by *coordinator) {
 		}
 	}
 	v.in.failover = e.world.note(Failover, hosts, Everyone, slowFailover)
-	v.in.failover.Long = v.long
+	v.in.failover.Long, v.in.failover.Lease = v.long, v.setting
 	e.members[i].ended = true
 	e.members = slices.Delete(e.members, i, i+1)
 	fit := slices.DeleteFunc(slices.Clone(e.members), func(in *incarnation) bool { return !by.watch.Punctual(in.id, by.Clock()) })

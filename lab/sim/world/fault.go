@@ -51,6 +51,7 @@ type Fault struct {
 	Extra    time.Duration // what a SlowRoute adds to each message, and the most that a Delay does
 	Held     time.Duration // until when a Stall or a Death holds up its connection: past To, if that is idle and nobody notices
 	Long     bool          // of a Failover: the node had wanted a long lease, as it does with a settlement
+	Lease    time.Duration // of a Failover: the cluster's, as the node last knew it
 	Early    bool          // of a Failover: it is of one shard, whose quick owner was only suspect
 	Promised time.Duration // of a Failover or a recovery: when the last lease ends that the node was granted afterwards, which its successor must wait out
 }

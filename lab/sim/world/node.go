@@ -18,7 +18,8 @@ import (
 // A Node is a process that runs an owner, as packages server and node do.
 type Node struct {
 	Process
-	renewed time.Duration // when its lease was last extended
+	renewed       time.Duration // when its lease was last extended
+	longLeaseEnds time.Duration // see World.LongLeaseEnds
 
 	Zone       int
 	Owner      *owner.Owner
@@ -171,6 +172,7 @@ func (n *Node) ask() {
 		return c == nil || n.unanswered[c] > 0
 	})
 	long = long && len(answering) > len(w.etcd.coordinators)/2 && w.Now-n.renewed < 3*n.grantee.Interval()/2
+	asked := terms{long, n.placement.setting}
 	for _, name := range names {
 		c := w.etcd.coordinatorAt(name)
 		if c == nil || n.unanswered[c] >= mostUnanswered {
@@ -178,7 +180,7 @@ func (n *Node) ask() {
 		}
 		n.unanswered[c]++
 		w.Post(&n.Process, &c.Process, func() {
-			c.long[in] = long
+			c.terms[in] = asked
 			reply := c.answer(in, r)
 			w.Post(&c.Process, &n.Process, func() {
 				n.unanswered[c]--
