@@ -70,11 +70,8 @@ func (ss *Session) leaseElsewhere() time.Duration {
 }
 
 func (ss *Session) link(b *branch) {
-	b.session, b.lease, b.distance, b.prev, b.next = ss, ss.leaseElsewhere(), ss.distance, nil, ss.first
-	if ss.first != nil {
-		ss.first.prev = b
-	}
-	ss.first = b
+	b.session, b.lease, b.distance = ss, ss.leaseElsewhere(), ss.distance
+	ss.branches.Push(&b.inSession, b)
 	ss.client.branches.Add(1)
 }
 
@@ -85,15 +82,8 @@ func (o *Owner) unbind(b *branch) {
 		return
 	}
 	ss.mu.Lock()
-	if b.prev == nil {
-		ss.first = b.next
-	} else {
-		b.prev.next = b.next
-	}
-	if b.next != nil {
-		b.next.prev = b.prev
-	}
-	b.session, b.prev, b.next, b.heard, b.lease = nil, nil, nil, ss.heard, ss.leaseElsewhere()
+	b.inSession.Leave()
+	b.session, b.heard, b.lease = nil, ss.heard, ss.leaseElsewhere()
 	b.silentAt, b.distance = ss.silentAt, ss.distance
 	over := ss.isEmpty() && ss.is(closed)
 	ss.mu.Unlock()
@@ -105,7 +95,7 @@ func (o *Owner) unbind(b *branch) {
 	}
 }
 
-func (ss *Session) isEmpty() bool { return ss.first == nil && ss.thin == 0 }
+func (ss *Session) isEmpty() bool { return ss.branches.Empty() && ss.thin == 0 }
 
 func (ss *Session) end() clock.Time { return ss.heard.Add(ss.presentLease() + reapGrace) }
 
@@ -142,13 +132,13 @@ func (o *Owner) nextExpired(ss *Session, now clock.Time) *branch {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	switch {
-	case ss.first == nil:
+	case ss.branches.Empty():
 		ss.watched = false
 	case now < ss.end():
 		o.agenda.set(&ss.expiry, ss.end())
 	default:
 		o.closeLocked(ss, "the client's lease ran out")
-		return ss.first
+		return ss.branches.Last()
 	}
 	return nil
 }

@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"rowlock/internal/core/deadlock/list"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/list"
 	"rowlock/internal/net/wire"
 )
 
@@ -65,7 +65,7 @@ type claim struct {
 	cover     *piece // or nil
 	number    uint64
 	table     keyspace.Table
-	needs     list.List[need]
+	needs     list.Ring[need]
 	holds     list.List[hold]
 	unseen    int // see findHolders: the first so many holdings of its table
 	inCrowded list.Link[claim]
@@ -111,7 +111,7 @@ func (r *Reporter) addNeed(n *need, w *wait, p piece) bool {
 	}
 	fits := !isNew || r.findHolders(c, w, max(r.cfg.Slice/cap(w.needs), r.cfg.Slice/8))
 	n.wait, n.claim = w, c
-	if c.needs.Push(n, &n.inClaim); !fits || c.cover == nil {
+	if c.needs.Push(&n.inClaim, n); !fits || c.cover == nil {
 		return fits
 	}
 	n.cover = new(need)
@@ -134,7 +134,7 @@ func (r *Reporter) findHolders(c *claim, w *wait, most int) bool {
 	}
 	if manyThin || crowded() {
 		c.unseen = uncounted
-		r.crowded.Push(c, &c.inCrowded)
+		r.crowded.Push(&c.inCrowded, c)
 	}
 	return fits
 }
@@ -146,7 +146,7 @@ const uncounted = math.MaxInt
 func (r *Reporter) tendCrowded(most int) (work int) {
 	for c := r.crowded.First(); c != nil && work < most; c = r.crowded.First() {
 		for ; work < most && c.hasWork(); work++ {
-			if c.needs.Len() == 0 {
+			if c.needs.Empty() {
 				r.dropHold(c.holds.First())
 			} else if c.unseen == uncounted && r.store.InflateInTheWay(c.needs.First().wait.Holding.Table, &c.asNeed()[0]) {
 				work = most
@@ -154,15 +154,15 @@ func (r *Reporter) tendCrowded(most int) (work int) {
 				r.askNextHolding(c)
 			}
 		}
-		if r.crowded.Remove(&c.inCrowded); c.hasWork() {
-			r.crowded.Push(c, &c.inCrowded)
+		if c.inCrowded.Leave(); c.hasWork() {
+			r.crowded.Push(&c.inCrowded, c)
 		}
 	}
 	return work
 }
 
 func (c *claim) hasWork() bool {
-	if c.needs.Len() == 0 {
+	if c.needs.Empty() {
 		return c.holds.Len() > 0
 	}
 	return c.unseen > 0
@@ -219,7 +219,7 @@ func (r *Reporter) dropNeeds(needs []need) {
 				r.retract(n.edge)
 			}
 			r.refund(needBytes)
-			if n.claim.needs.Remove(&n.inClaim); n.claim.needs.Len() == 0 {
+			if n.inClaim.Leave(); n.claim.needs.Empty() {
 				r.dropClaim(n.claim)
 			}
 		}
@@ -230,8 +230,8 @@ func (r *Reporter) dropClaim(c *claim) {
 	for n := min(c.holds.Len(), maxTested); n > 0; n-- {
 		r.dropHold(c.holds.First())
 	}
-	if c.holds.Len() > 0 && c.unseen == 0 { // otherwise it is there already
-		r.crowded.Push(c, &c.inCrowded)
+	if c.holds.Len() > 0 && !c.inCrowded.Listed() {
+		r.crowded.Push(&c.inCrowded, c)
 	}
 	r.refund(c.bytes())
 	x := r.claims[c.table]

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/deadlock/list"
+	"rowlock/internal/core/list"
 	"rowlock/internal/net/wire"
 )
 
@@ -32,7 +32,7 @@ type edge struct {
 func (r *Reporter) publish(e *edge, to audience) {
 	r.retract(e)
 	e.id, e.audience = r.number(), to
-	r.logs[to].Push(e, &e.inLog)
+	r.logs[to].Push(&e.inLog, e)
 	for _, f := range r.feeds {
 		if f.next[to] == nil {
 			f.next[to] = e
@@ -51,7 +51,7 @@ func (r *Reporter) retract(e *edge) {
 			f.gone = append(f.gone, e.id)
 		}
 	}
-	r.logs[e.audience].Remove(&e.inLog)
+	e.inLog.Leave()
 	e.id = 0
 }
 

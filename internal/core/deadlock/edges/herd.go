@@ -2,7 +2,7 @@ package edges
 
 import (
 	"rowlock/internal/clock"
-	"rowlock/internal/core/deadlock/list"
+	"rowlock/internal/core/list"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
@@ -24,7 +24,7 @@ const (
 
 // A herd is waits that are left out for the same reason. Only the first is in the agenda, to see whether that still holds.
 type herd struct {
-	list.List[wait]
+	list.Ring[wait]
 	herdID
 }
 
@@ -46,7 +46,7 @@ func (r *Reporter) leaveOut(w *wait, now clock.Time) bool {
 			r.herds[id] = &herd{herdID: id}
 		}
 		w.herd = r.herds[id]
-		w.herd.Push(w, &w.inHerd)
+		w.herd.Push(&w.inHerd, w)
 	}
 	if w.herd.First() == w {
 		r.lookBy(w, until)
@@ -77,8 +77,8 @@ func (r *Reporter) leaveHerd(w *wait) {
 		return
 	}
 	wasFirst := h.First() == w
-	h.Remove(&w.inHerd)
-	if w.herd = nil; h.Len() == 0 {
+	w.inHerd.Leave()
+	if w.herd = nil; h.Empty() {
 		delete(r.herds, h.herdID)
 	} else if wasFirst {
 		r.lookSoon(h.First())

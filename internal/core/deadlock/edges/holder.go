@@ -5,9 +5,9 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
-	"rowlock/internal/core/deadlock/list"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/list"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
@@ -17,8 +17,8 @@ type holder struct {
 	branch    *locktable.Branch // nil once it is leaving
 	id        deadlock.TxnID
 	holds     list.List[hold]
-	pins      list.List[pin]        // those that lead to it
-	waiting   list.List[pin]        // those of its waits, whose needs depend on what it holds
+	pins      list.Ring[pin]        // those that lead to it
+	waiting   list.Ring[pin]        // those of its waits, whose needs depend on what it holds
 	recalls   map[uint64]clock.Time // by call
 	inLeaving list.Link[holder]
 }
@@ -27,7 +27,7 @@ type holder struct {
 type hold struct {
 	edge
 	holdKey
-	inClaim, inHolder list.Link[hold]
+	inClaim, inHolder list.Place[hold]
 }
 
 type holdKey struct {
@@ -58,7 +58,7 @@ func (r *Reporter) holderOf(b *locktable.Branch) *holder {
 
 // tidy forgets a holder of which there is nothing left to know.
 func (r *Reporter) tidy(h *holder) {
-	if r.holders[h.branch] == h && h.holds.Len() == 0 && h.pins.Len()+h.waiting.Len() == 0 && h.recalls == nil && len(r.gains) == 0 {
+	if r.holders[h.branch] == h && h.holds.Len() == 0 && h.pins.Empty() && h.waiting.Empty() && h.recalls == nil && len(r.gains) == 0 {
 		delete(r.holders, h.branch)
 	}
 }
@@ -69,7 +69,7 @@ func (r *Reporter) Gained(h *held.Holding, need []held.Claim) {
 	if x == nil {
 		return
 	}
-	if gainer := r.holders[locktable.BranchOf(h)]; gainer != nil && r.checks.Len() > 0 {
+	if gainer := r.holders[locktable.BranchOf(h)]; gainer != nil && !r.checks.Empty() {
 		defer r.testPins(&gainer.waiting)
 	}
 	for _, got := range need {
@@ -138,7 +138,7 @@ func (h *holder) blocking(c *claim) *held.Holding {
 
 // block notes that h has come into the way of c, unless c has been abandoned since it was found.
 func (r *Reporter) block(c *claim, h *held.Holding) {
-	if c.needs.Len() > 0 && !r.addHold(c, h, c.needs.First().wait) {
+	if !c.needs.Empty() && !r.addHold(c, h, c.needs.First().wait) {
 		r.abandon(c)
 	}
 }
@@ -157,8 +157,8 @@ func (r *Reporter) addHold(c *claim, holding *held.Holding, payer *wait) bool {
 	if h.holder.holds.Len() == 0 {
 		r.cfg.Awaited(b)
 	}
-	c.holds.Push(h, &h.inClaim)
-	h.holder.holds.Push(h, &h.inHolder)
+	c.holds.Push(&h.inClaim, h)
+	h.holder.holds.Push(&h.inHolder, h)
 	if r.publish(&h.edge, c.audience); c.holds.Len() > r.cfg.Slice {
 		r.widenHolds(c, all) // while that is still a short step
 	}
@@ -200,8 +200,8 @@ func (r *Reporter) Awaited(b *locktable.Branch) bool {
 func (r *Reporter) dropHold(h *hold) {
 	r.retract(&h.edge)
 	delete(r.holds, h.holdKey)
-	h.holder.holds.Remove(&h.inHolder)
-	if h.claim.holds.Remove(&h.inClaim); h.claim.holds.Len() > 0 {
+	h.inHolder.Leave()
+	if h.inClaim.Leave(); h.claim.holds.Len() > 0 {
 		r.refund(holdBytes)
 	}
 	r.tidy(h.holder)
@@ -245,7 +245,7 @@ func (r *Reporter) Released(b *locktable.Branch) {
 	h.branch = nil
 	r.breakPinsTo(h)
 	if r.dropHolds(h, maxTested); h.holds.Len() > 0 {
-		r.leaving.Push(h, &h.inLeaving)
+		r.leaving.Push(&h.inLeaving, h)
 	}
 }
 
@@ -272,7 +272,7 @@ func (r *Reporter) dropHolds(h *holder, most int) (dropped int) {
 func (r *Reporter) dropLeaving(most int) (work int) {
 	for h := r.leaving.First(); h != nil && work < most; h = r.leaving.First() {
 		if work += r.dropHolds(h, most-work); h.holds.Len() == 0 {
-			r.leaving.Remove(&h.inLeaving)
+			h.inLeaving.Leave()
 		}
 	}
 	return work

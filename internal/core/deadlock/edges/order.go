@@ -6,9 +6,9 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
-	"rowlock/internal/core/deadlock/list"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/list"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
@@ -72,7 +72,7 @@ func (f *Feed) check(o *wire.Order, finding *wire.Finding, now clock.Time) *chec
 		f.checks = map[uint64]*check{}
 	}
 	f.checks[c.id] = c
-	r.checks.Push(c, &c.inChecks)
+	r.checks.Push(&c.inChecks, c)
 	for i, hop := range o.Hops {
 		p := &c.pins[i]
 		if met := r.pin(p, hop, now); hop.GetShown() && p.standing == wire.Finding_HELD {
@@ -98,9 +98,9 @@ func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met meeting) {
 	}
 	h := r.holderOf(b)
 	*p = pin{wait: w, waiter: r.holderOf(w.Branch), holder: h, part: hop.Part, at: now}
-	h.pins.Push(p, &p.inHolder)
-	w.pins.Push(p, &p.inWait)
-	p.waiter.waiting.Push(p, &p.inWaiter)
+	h.pins.Push(&p.inHolder, p)
+	w.pins.Push(&p.inWait, p)
+	p.waiter.waiting.Push(&p.inWaiter, p)
 	if p.standing, met = p.look(); p.standing == wire.Finding_LAPSED {
 		r.breakPin(p, p.standing)
 		r.testEdges(w, h)
@@ -178,7 +178,7 @@ func (p *pin) show(met meeting) *wire.Wait {
 	return shown
 }
 
-func (r *Reporter) testPins(pins *list.List[pin]) {
+func (r *Reporter) testPins(pins *list.Ring[pin]) {
 	for p := range pins.All {
 		r.testPin(p)
 	}
@@ -191,10 +191,10 @@ func (r *Reporter) testPin(p *pin) {
 }
 
 func (r *Reporter) breakPin(p *pin, standing wire.Finding_Standing) {
-	p.wait.pins.Remove(&p.inWait)
-	p.waiter.waiting.Remove(&p.inWaiter)
+	p.inWait.Leave()
+	p.inWaiter.Leave()
 	r.tidy(p.waiter)
-	p.holder.pins.Remove(&p.inHolder)
+	p.inHolder.Leave()
 	r.tidy(p.holder)
 	*p = pin{standing: standing}
 }
@@ -258,7 +258,7 @@ func (r *Reporter) unpin(c *check) {
 			r.breakPin(p, wire.Finding_LAPSED)
 		}
 	}
-	r.checks.Remove(&c.inChecks)
+	c.inChecks.Leave()
 	if c.feed.checks[c.id] == c {
 		delete(c.feed.checks, c.id)
 	}

@@ -6,10 +6,10 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
-	"rowlock/internal/core/deadlock/list"
 	"rowlock/internal/core/fifo"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/list"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
@@ -52,12 +52,12 @@ type Reporter struct {
 	claims   map[keyspace.Table]*index // none is empty
 	holders  map[*locktable.Branch]*holder
 	holds    map[holdKey]*hold
-	leaving  list.List[holder] // released or doomed, with edges that have yet to be dropped
-	crowded  list.List[claim]  // with holders that have yet to be found, or dropped
+	leaving  list.Ring[holder] // released or doomed, with edges that have yet to be dropped
+	crowded  list.Ring[claim]  // with holders that have yet to be found, or dropped
 	gains    []gain            // ranges that have yet to be compared with some claims
-	checks   list.List[check]  // the oldest first
+	checks   list.Ring[check]  // the oldest first
 
-	logs  [audiences]list.List[edge]
+	logs  [audiences]list.Ring[edge]
 	feeds []*Feed
 
 	rested      clock.Time // no work is due before this
@@ -82,7 +82,7 @@ func (r *Reporter) Follow(s *locktable.Shard) { r.store = s.Store() }
 
 // Due returns when Work next has something to do, which may be in the past, or 0 if it has nothing. It is cheap.
 func (r *Reporter) Due() (due clock.Time) {
-	if r.leaving.Len()+r.crowded.Len() > 0 || len(r.gains) > 0 {
+	if !r.leaving.Empty() || !r.crowded.Empty() || len(r.gains) > 0 {
 		return r.rested
 	}
 	sooner := func(t clock.Time) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/deadlock/list"
 	"rowlock/internal/core/held"
+	"rowlock/internal/core/list"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
@@ -31,7 +31,7 @@ type reported struct {
 	call   uint64 // as in wire.Edge
 	needs  []need
 	behind behind
-	pins   list.List[pin]
+	pins   list.Ring[pin]
 }
 
 func (w *wait) describe(m *wire.Edge) {
