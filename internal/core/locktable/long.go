@@ -1,11 +1,10 @@
 package locktable
 
 import (
-	"container/heap"
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/fifo"
+	"rowlock/internal/core/heap"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/wire"
@@ -113,28 +112,12 @@ func (b *Branch) meetWaiters(counts func(keyspace.Table) bool, visit func(*held.
 }
 
 // timers is a heap of the waits that have a lock in their way which is not long yet. Those that only stand behind them have none.
-type timers []*Wait
+type timers = heap.Heap[*Wait, byTimer]
 
-func (t timers) Len() int           { return len(t) }
-func (t timers) Less(i, j int) bool { return t[i].timerEnds < t[j].timerEnds }
+type byTimer struct{}
 
-func (t timers) Swap(i, j int) {
-	t[i], t[j] = t[j], t[i]
-	t[i].timer, t[j].timer = i+1, j+1
-}
-
-func (t *timers) Push(w any) {
-	*t = append(*t, w.(*Wait))
-	w.(*Wait).timer = len(*t)
-}
-
-func (t *timers) Pop() any {
-	last := len(*t) - 1
-	w := (*t)[last]
-	(*t)[last], w.timer = nil, 0
-	*t = fifo.Trim((*t)[:last])
-	return w
-}
+func (byTimer) Less(w, v *Wait) bool     { return w.timerEnds < v.timerEnds }
+func (byTimer) Moved(w *Wait, place int) { w.timer = place }
 
 // nextLook returns when w, which has just been parked on o, is to be looked at though nothing has woken it, or 0.
 func (s *Shard) nextLook(w *Wait, o *obstacle) clock.Time {
@@ -154,15 +137,15 @@ func (w *Wait) nextPlan() clock.Time {
 // setTimer has w looked at again at the given time, or with 0 not at all. A companion leaves that to its leader.
 func (s *Shard) setTimer(w *Wait, ends clock.Time) {
 	if w.timer > 0 {
-		heap.Remove(&s.timers, w.timer-1)
+		s.timers.Remove(w.timer)
 	}
 	if w.timerEnds = ends; ends != 0 && w.place != companion {
-		heap.Push(&s.timers, w)
+		s.timers.Push(w)
 	}
 }
 
 func (s *Shard) wakeTimedOut(most int) {
 	for ; most > 0 && len(s.timers) > 0 && s.timers[0].timerEnds <= s.now; most-- {
-		s.wake(heap.Pop(&s.timers).(*Wait))
+		s.wake(s.timers.Pop())
 	}
 }

@@ -1,7 +1,6 @@
 package locktable
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 	"unsafe"
@@ -134,7 +133,7 @@ func (s *Shard) takeTurn(w *Wait, o *obstacle) (inTail bool) {
 	}
 	w.late = q.front >= shortFront && q.comesTooLate(w, s.now)
 	if q.front > 0 && !w.overdue() && (w.late || q.hasOlder(w) || s.frontIsFull(q, w) && q.latest != nil && w.rank >= q.latest.rank) {
-		heap.Push(&q.tail, w)
+		q.tail.Push(w)
 		return true
 	}
 	if q.front == 0 {
@@ -152,7 +151,9 @@ func (q *keyQueue) followsWriters() bool {
 
 func (q *keyQueue) behind() int { return len(q.tail) + len(q.away) }
 
-func (q *keyQueue) hasOlder(w *Wait) bool { return q.tail.hasOlder(w) || q.away.hasOlder(w) }
+func (q *keyQueue) hasOlder(w *Wait) bool {
+	return len(q.tail) > 0 && q.tail[0].olderThan(w) || len(q.away) > 0 && q.away[0].olderThan(w)
+}
 
 // isLongFor counts the time that the transaction has spent in other queues. Those may be for keys that the members of this one hold.
 func (q *keyQueue) isLongFor(w *Wait, now clock.Time) bool {
@@ -219,9 +220,9 @@ func (s *Shard) leaveQueue(w *Wait) {
 	}
 	switch w.queue = nil; {
 	case w.Manner == wire.Manner_AWAIT:
-		heap.Remove(&q.away, int(w.turn-1))
+		q.away.Remove(int(w.turn))
 	case w.turn > 0:
-		heap.Remove(&q.tail, int(w.turn-1))
+		q.tail.Remove(int(w.turn))
 	default:
 		if q.front--; q.latest == w {
 			q.latest = nil
@@ -246,7 +247,7 @@ func (s *Shard) moveUp(q *keyQueue, left *Wait) {
 		next, away := q.next(&q.tail, s.now), q.next(&q.away, s.now)
 		switch {
 		case away != nil && !calledBack && (next == nil || away.turnBefore(next)):
-			heap.Pop(&q.away)
+			q.away.Pop()
 			away.queue, away.place, q.sent, calledBack = nil, leaving, s.now, true
 			s.wake(away)
 		case next != nil:
@@ -258,7 +259,7 @@ func (s *Shard) moveUp(q *keyQueue, left *Wait) {
 }
 
 func (s *Shard) bringToFront(q *keyQueue) {
-	q.front, q.latest = q.front+1, heap.Pop(&q.tail).(*Wait)
+	q.front, q.latest = q.front+1, q.tail.Pop()
 	s.wake(q.latest)
 }
 
@@ -283,7 +284,7 @@ func (s *Shard) awaitTurn(w *Wait, res *Result) {
 		res.Outcome = Granted
 	} else if s.keep(w, res) {
 		w.place, w.queue, w.key, w.mode = inTail, q, q.id.key, q.id.mode
-		heap.Push(&q.away, w)
+		q.away.Push(w)
 		s.setLong(q, true)
 		s.watchAway(q)
 		s.begin(w, res)

@@ -2,10 +2,9 @@ package locktable
 
 import (
 	"cmp"
-	"container/heap"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/fifo"
+	"rowlock/internal/core/heap"
 	"rowlock/internal/net/wire"
 )
 
@@ -16,7 +15,7 @@ import (
 // reserved and its edges reported, just to be withdrawn there.
 
 // turns is a heap of the calls in a tail: by age, and then the late ones, by how much time they have left.
-type turns []*Wait
+type turns = heap.Heap[*Wait, byTurn]
 
 func (w *Wait) turnBefore(v *Wait) bool {
 	switch {
@@ -52,30 +51,12 @@ func (q *keyQueue) next(t *turns, now clock.Time) *Wait {
 			return w
 		}
 		w.late = true
-		heap.Fix(t, 0)
+		t.Fix(1)
 	}
 	return nil
 }
 
-func (t turns) hasOlder(w *Wait) bool { return len(t) > 0 && t[0].olderThan(w) }
+type byTurn struct{}
 
-func (t turns) Len() int           { return len(t) }
-func (t turns) Less(i, j int) bool { return t[i].turnBefore(t[j]) }
-
-func (t turns) Swap(i, j int) {
-	t[i], t[j] = t[j], t[i]
-	t[i].turn, t[j].turn = int32(i+1), int32(j+1)
-}
-
-func (t *turns) Push(w any) {
-	*t = append(*t, w.(*Wait))
-	w.(*Wait).turn = int32(len(*t))
-}
-
-func (t *turns) Pop() any {
-	last := len(*t) - 1
-	w := (*t)[last]
-	(*t)[last], w.turn = nil, 0
-	*t = fifo.Trim((*t)[:last])
-	return w
-}
+func (byTurn) Less(w, v *Wait) bool     { return w.turnBefore(v) }
+func (byTurn) Moved(w *Wait, place int) { w.turn = int32(place) }

@@ -1,10 +1,10 @@
 package owner
 
 import (
-	"container/heap"
 	"sync"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/heap"
 )
 
 // An agenda is all that Work has yet to do, by when it is due. What has nothing to do is not on it, and so costs nothing.
@@ -13,7 +13,7 @@ type agenda struct {
 	wake func()
 
 	mu     sync.Mutex
-	timers timerHeap
+	timers heap.Heap[*timer, byTime]
 	serial uint64
 }
 
@@ -22,9 +22,9 @@ type timer struct {
 	run func(now clock.Time)
 
 	// The agenda's mutex guards these.
-	at     clock.Time // 0 unless it is set
-	serial uint64     // orders those that are due together
-	index  int
+	at     clock.Time
+	serial uint64 // orders those that are due together
+	place  int    // in the agenda, or 0 unless it is set
 }
 
 // set has t run at the given time, unless it is set to run sooner.
@@ -32,14 +32,14 @@ func (a *agenda) set(t *timer, at clock.Time) {
 	at = max(at, 1)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if t.at != 0 && t.at <= at {
+	if t.place != 0 && t.at <= at {
 		return
 	}
 	a.remove(t)
 	a.serial++
 	t.at, t.serial = at, a.serial
-	heap.Push(&a.timers, t)
-	if t.index == 0 && a.wake != nil {
+	a.timers.Push(t)
+	if t.place == 1 && a.wake != nil {
 		a.wake()
 	}
 }
@@ -51,9 +51,8 @@ func (a *agenda) cancel(t *timer) {
 }
 
 func (a *agenda) remove(t *timer) {
-	if t.at != 0 {
-		heap.Remove(&a.timers, t.index)
-		t.at = 0
+	if t.place != 0 {
+		a.timers.Remove(t.place)
 	}
 }
 
@@ -73,9 +72,7 @@ func (a *agenda) take(now clock.Time) *timer {
 	if len(a.timers) == 0 || a.timers[0].at > now {
 		return nil
 	}
-	t := a.timers[0]
-	a.remove(t)
-	return t
+	return a.timers.Pop()
 }
 
 // earlier is min for times where 0 means never.
@@ -86,27 +83,7 @@ func earlier(a, b clock.Time) clock.Time {
 	return a
 }
 
-type timerHeap []*timer
+type byTime struct{}
 
-func (h timerHeap) Len() int { return len(h) }
-
-func (h timerHeap) Less(i, j int) bool {
-	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].serial < h[j].serial
-}
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *timerHeap) Push(t any) {
-	t.(*timer).index = len(*h)
-	*h = append(*h, t.(*timer))
-}
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return t
-}
+func (byTime) Less(a, b *timer) bool     { return a.at < b.at || a.at == b.at && a.serial < b.serial }
+func (byTime) Moved(t *timer, place int) { t.place = place }

@@ -6,7 +6,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
-	"rowlock/internal/core/fifo"
+	"rowlock/internal/core/heap"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/list"
@@ -46,7 +46,7 @@ type Reporter struct {
 	store *held.Store
 
 	numbered uint64 // waits, claims and edges
-	agenda   agenda
+	agenda   heap.Heap[*wait, byDue]
 	waits    map[uint64]*wait // those that have been reported
 	herds    map[herdID]*herd
 	claims   map[keyspace.Table]*index // none is empty
@@ -128,7 +128,7 @@ func (r *Reporter) shrink() {
 	for _, x := range r.claims {
 		x.points = maps.Collect(maps.All(x.points))
 	}
-	r.agenda, r.found, r.peak = fifo.Trim(r.agenda), nil, r.bytes
+	r.found, r.peak = nil, r.bytes
 }
 
 // Close gives all memory back. Neither r nor its feeds may be used again.

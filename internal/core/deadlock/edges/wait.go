@@ -1,7 +1,6 @@
 package edges
 
 import (
-	"container/heap"
 	"slices"
 
 	"rowlock/internal/clock"
@@ -15,8 +14,8 @@ import (
 type wait struct {
 	*locktable.Wait
 	number   uint64
-	due      clock.Time // when it is next looked at, or 0 if it is not in the agenda
-	place    int        // in the agenda
+	due      clock.Time // when it is next looked at
+	place    int        // in the agenda, or 0 if it is not there
 	followed bool       // a reported wait has been parked behind it
 	short    bool       // as of its latest report
 	reserved int64      // see reserve
@@ -88,8 +87,8 @@ func (r *Reporter) WaitEnded(lw *locktable.Wait) {
 	if w == nil {
 		return
 	}
-	if w.due != 0 {
-		heap.Remove(&r.agenda, w.place)
+	if w.place != 0 {
+		r.agenda.Remove(w.place)
 	}
 	r.leaveHerd(w)
 	r.withdraw(w)
@@ -109,7 +108,7 @@ func (w *wait) reportAt() clock.Time {
 // reportDue derives the edges of waits that have come of age or have changed, and returns how much work that was.
 func (r *Reporter) reportDue(most int, now clock.Time) (work int) {
 	for work < most && len(r.agenda) > 0 && r.agenda[0].due <= now {
-		w := heap.Pop(&r.agenda).(*wait)
+		w := r.agenda.Pop()
 		if work++; r.leaveOut(w, now) {
 			continue
 		}
@@ -245,34 +244,16 @@ func (r *Reporter) lookSoon(w *wait) { r.lookBy(w, r.rested) }
 // lookBy has w looked at no later than the given time.
 func (r *Reporter) lookBy(w *wait, at clock.Time) {
 	switch at = max(at, 1); {
-	case w.due == 0:
+	case w.place == 0:
 		w.due = at
-		heap.Push(&r.agenda, w)
+		r.agenda.Push(w)
 	case at < w.due:
 		w.due = at
-		heap.Fix(&r.agenda, w.place)
+		r.agenda.Fix(w.place)
 	}
 }
 
-// An agenda is a heap of waits, by when they are due.
-type agenda []*wait
+type byDue struct{}
 
-func (a agenda) Len() int           { return len(a) }
-func (a agenda) Less(i, j int) bool { return a[i].due < a[j].due }
-
-func (a agenda) Swap(i, j int) {
-	a[i], a[j] = a[j], a[i]
-	a[i].place, a[j].place = i, j
-}
-
-func (a *agenda) Push(w any) {
-	w.(*wait).place = len(*a)
-	*a = append(*a, w.(*wait))
-}
-
-func (a *agenda) Pop() any {
-	last := len(*a) - 1
-	w := (*a)[last]
-	(*a)[last], *a, w.due = nil, (*a)[:last], 0
-	return w
-}
+func (byDue) Less(a, b *wait) bool     { return a.due < b.due }
+func (byDue) Moved(w *wait, place int) { w.place = place }
