@@ -31,6 +31,16 @@ func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 // Sub returns t-u.
 func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
+// Earliest is min for times at which something is due, where 0 means never.
+func Earliest(times ...Time) (first Time) {
+	for _, t := range times {
+		if first == 0 || t != 0 && t < first {
+			first = t
+		}
+	}
+	return first
+}
+
 // MostError is how far off the time between two readings of Now can be, beside the drift that Discount allows for.
 const MostError = 3 * time.Millisecond
 

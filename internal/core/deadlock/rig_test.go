@@ -113,7 +113,7 @@ func (r *rig) newShard() *shard {
 	budget := cmp.Or(r.budget, keyspace.LeastBudget)
 	s.locks = locktable.NewShard(locktable.Config{
 		Held:     held.Config{Memory: r.memory, Limits: func(keyspace.Table) held.Limits { return held.Limits{Budget: budget, ExactLimit: 1 << 20} }},
-		Observer: s.reporter,
+		Observer: s.reporter, Silent: func(*locktable.Branch) bool { return false },
 		Done: func(w *locktable.Wait, _ locktable.Result) {
 			t := r.txns[w.Branch.ID.Seq]
 			t.holds = true

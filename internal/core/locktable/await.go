@@ -1,7 +1,6 @@
 package locktable
 
 import (
-	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -51,10 +50,9 @@ func (w *Wait) findAwaited(o *obstacle) bool {
 		return false
 	}
 	if h := b.Held.Holding(w.holding.table.id); h != nil {
-		h.InTheWay(claims, func(in *held.Claim, l held.Lock) bool {
+		if in, l := h.FirstInTheWay(claims); in != nil {
 			o.setLock(in, &l, w.awaits)
-			return false
-		})
+		}
 	}
 	for i := 0; i < len(claims) && !o.found(); i++ {
 		q := search{roles: reservedKeys | reservedRange, except: w.Branch, before: w}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
 )
@@ -18,6 +19,15 @@ type Block struct {
 	Since           clock.Time     // when the blocker got that, unless it is Queued
 	Gap             bool           // they meet in a coarsened range: the blocker's, held or awaited, or the one that the call needs
 	Queued          bool           // the blocker holds nothing in its way, but has a call ahead of it, or stops one
+}
+
+// Wait returns b as clients and operators are shown it. That has no Holder if b has no Blocker.
+func (b *Block) Wait() deadlock.Wait {
+	wait := deadlock.Wait{Waiter: b.Waiter.ID, Label: b.Waiter.Label, Table: b.Table, Mode: b.Mode, Keys: b.Keys, Gap: b.Gap}
+	if b.Blocker != nil {
+		wait.Holder = b.Blocker.ID
+	}
+	return wait
 }
 
 // A Queuing is what a waiting call's client needs to know of it. The first six are as in wire.Reply.
@@ -36,7 +46,8 @@ func (w *Wait) Queuing() Queuing {
 	return Queuing{Deep: w.deep, Long: w.cause.long(), Moving: w.cause.moving, Aside: aside, Early: w.parts == askedEarly, Outside: w.place == outside}
 }
 
-func (w *Wait) blockByLock(in *held.Claim, l *held.Lock) Block {
+// BlockByLock describes a lock that is in the way of one claim of w.
+func (w *Wait) BlockByLock(in *held.Claim, l *held.Lock) Block {
 	return Block{
 		Waiter: w.Branch, Blocker: BranchOf(l.Holding), Table: w.holding.table.id, Mode: in.Mode,
 		Keys: meetingLock(in, l), Claim: l.Keys, Since: l.Since, Gap: l.Form == held.Coarsened || in.Form == held.Coarsened,
@@ -45,7 +56,7 @@ func (w *Wait) blockByLock(in *held.Claim, l *held.Lock) Block {
 
 func (w *Wait) blockAt(o *obstacle) Block {
 	if o.entry == nil {
-		return w.blockByLock(o.in, &o.lock)
+		return w.BlockByLock(o.in, &o.lock)
 	}
 	b := Block{Waiter: w.Branch, Blocker: o.ahead().Branch, Table: w.holding.table.id, Mode: o.in.Mode, Keys: o.at, Claim: o.at, Queued: true}
 	if theirs := o.entry.claim; theirs.Form != held.Keys {
@@ -88,7 +99,7 @@ func (w *Wait) Blocks(buf []Block, most int) []Block {
 	}
 	need, seen := w.Need(), 0
 	w.Branch.shard.store.Conflicts(w.Holding, need, func(in *held.Claim, l held.Lock) bool {
-		add(w.blockByLock(in, &l))
+		add(w.BlockByLock(in, &l))
 		seen++
 		return len(buf)-start < most && seen < most+keyspace.ManyKeys
 	})
@@ -107,7 +118,7 @@ func (w *Wait) blockByCause() (b Block, long bool) {
 	b = Block{Waiter: w.Branch, Blocker: w.cause.branch, Table: id, Mode: w.mode, Keys: only(w.key), Claim: only(w.key), Queued: true}
 	b.Gap = w.scope.coarse
 	w.cause.branch.Held.Holding(id).InTheWay(w.Need(), func(in *held.Claim, l held.Lock) bool {
-		b = w.blockByLock(in, &l)
+		b = w.BlockByLock(in, &l)
 		return !b.Keys.Contains(w.key)
 	})
 	return b, true
@@ -120,16 +131,13 @@ func (w *Wait) blockInTail() (b Block, found bool) {
 	}
 	s := w.Branch.shard
 	key := s.probe.key(w.key, w.mode)
-	s.store.Conflicts(w.Holding, key, func(in *held.Claim, l held.Lock) bool {
-		b, found = w.blockByLock(in, &l), true
-		return false
-	})
-	if q := (search{roles: wanted, except: w.Branch}); !found {
-		w.holding.table.index.meet(&key[0], &q, func(e *entry, at keyspace.Range) step {
-			b, found = w.blockAt(&obstacle{in: &key[0], at: at, entry: e}), true
-			return stop
-		})
+	if in, l := s.store.FirstConflict(w.Holding, key); in != nil {
+		return w.BlockByLock(in, &l), true
 	}
+	w.holding.table.index.meet(&key[0], &search{roles: wanted, except: w.Branch}, func(e *entry, at keyspace.Range) step {
+		b, found = w.blockAt(&obstacle{in: &key[0], at: at, entry: e}), true
+		return stop
+	})
 	return b, found
 }
 
@@ -143,10 +151,9 @@ func (b *Branch) BlockingIn(counts func(keyspace.Table) bool) (block Block, foun
 	for _, locks := range b.Held.Holdings() {
 		holdingOf(locks).eachLine(func(q *line[Wait]) {
 			if w := q.first(); w != nil && !found && counts(locks.Table.ID) {
-				locks.InTheWay(w.Need(), func(in *held.Claim, l held.Lock) bool {
-					block, found = w.blockByLock(in, &l), true
-					return false
-				})
+				if in, l := locks.FirstInTheWay(w.Need()); in != nil {
+					block, found = w.BlockByLock(in, &l), true
+				}
 			}
 		})
 	}
@@ -154,7 +161,7 @@ func (b *Branch) BlockingIn(counts func(keyspace.Table) bool) (block Block, foun
 		b.shard.holderAsked = b.shard.now
 	}
 	b.meetWaiters(counts, func(l *held.Lock, e *entry) step {
-		block, found = e.wait.blockByLock(e.claim, l), true
+		block, found = e.wait.BlockByLock(e.claim, l), true
 		return stop
 	}, func() bool { return found })
 	return block, found

@@ -89,15 +89,7 @@ func (w *Wait) comesLateTo(spot *hotspot, need []held.Claim) bool {
 	if !w.onlyHere || w.standing != holder || b.waits > 0 || len(b.Held.Holdings()) > 1 || w.Holding.Entries() > fewKeys || len(need) != 1 || !onlyFewKeys(need) {
 		return false
 	}
-	inUse := func(k keyspace.Key) (is bool) {
-		if spot.has(k) {
-			s.store.Conflicts(w.Holding, s.probe.key(k, keyspace.Exclusive), func(*held.Claim, held.Lock) bool {
-				is = true
-				return false
-			})
-		}
-		return is
-	}
+	inUse := func(k keyspace.Key) bool { return spot.has(k) && w.meetsLock(s.probe.key(k, keyspace.Exclusive)) }
 	if !slices.ContainsFunc(need[0].Keys, inUse) {
 		return false
 	}

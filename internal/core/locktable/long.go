@@ -54,7 +54,7 @@ func (s *Shard) judge(w *Wait, in *held.Claim, l *held.Lock) (cause, clock.Time)
 func (s *Shard) tellWanted(w *Wait, in *held.Claim, l *held.Lock) {
 	b := BranchOf(l.Holding)
 	b.wantedAt = s.now
-	s.config.Wanted(b, w.blockByLock(in, l))
+	s.config.Wanted(b, w.BlockByLock(in, l))
 }
 
 // remindWanted tells a holder that yields of a call that waits for it already, wherever that is parked.

@@ -51,23 +51,21 @@ const mostSeen = 32
 // plainlyFree is the short way for an arrival that meets no reservation.
 func (w *Wait) plainlyFree(need []held.Claim) bool {
 	x := &w.holding.table.index
-	free := !x.has(reservedKeys|reservedRange|barring(need)) || len(need) == 1 && onlyFewKeys(need) && !x.mayHave(need[0].Keys)
-	if free {
-		w.Branch.shard.store.Conflicts(w.Holding, need, func(*held.Claim, held.Lock) bool {
-			free = false
-			return false
-		})
-	}
-	return free
+	unreserved := !x.has(reservedKeys|reservedRange|barring(need)) || len(need) == 1 && onlyFewKeys(need) && !x.mayHave(need[0].Keys)
+	return unreserved && !w.meetsLock(need)
+}
+
+func (w *Wait) meetsLock(need []held.Claim) bool {
+	in, _ := w.Branch.shard.store.FirstConflict(w.Holding, need)
+	return in != nil
 }
 
 // anyObstacle is findObstacle for a call that will not wait, so that any will do.
 func (w *Wait) anyObstacle(need []held.Claim, o *obstacle) bool {
 	s := w.Branch.shard
-	s.store.Conflicts(w.Holding, need, func(in *held.Claim, l held.Lock) bool {
+	if in, l := s.store.FirstConflict(w.Holding, need); in != nil {
 		o.setLock(in, &l, cause{})
-		return false
-	})
+	}
 	if o.found() || w.passes || w.holding.table.waiting == 0 {
 		return o.found()
 	}
@@ -117,9 +115,7 @@ func (w *Wait) findHolders(need []held.Claim, ranges, exact *obstacle) {
 			if l.Form != held.Keys {
 				into = ranges
 			}
-			if turning != 0 && (into.turning == 0 || turning < into.turning) {
-				into.turning = turning
-			}
+			into.turning = clock.Earliest(into.turning, turning)
 			if into == ranges && ranges.scope.meet(l.Keys, l.Mode, l.Form == held.Coarsened) || !into.found() ||
 				!into.scope.sealed() && into.givesPlaceTo(&l, why) {
 				into.setLock(&need[i], &l, why)
@@ -271,14 +267,9 @@ func (w *Wait) isBlockedBy(h *holding) bool {
 	return w.isBlocked
 }
 
-func (h *holding) blocks(need []held.Claim) (some bool) {
-	if h.held.Entries() > 0 {
-		h.held.InTheWay(need, func(*held.Claim, held.Lock) bool {
-			some = true
-			return false
-		})
-	}
-	return some
+func (h *holding) blocks(need []held.Claim) bool {
+	in, _ := h.held.FirstInTheWay(need)
+	return in != nil
 }
 
 func (h *holding) blocksKey(k keyspace.Key, mode keyspace.Mode) bool {

@@ -134,7 +134,7 @@ func newWorld(t *rapid.T, s shape, seed uint64) *world {
 	case 1:
 		w.tables = append(w.tables, 8)
 	}
-	c := Config{Done: w.done, Queuing: w.queuing, Wanted: w.noteWanted, Observer: w, Bounds: Bounds{Passes: uint8(1 + w.number(4)), Lead: uint8(1 + seed%3)}}
+	c := Config{Done: w.done, Queuing: w.queuing, Wanted: w.noteWanted, Observer: w, Silent: neverSilent, Bounds: Bounds{Passes: uint8(1 + w.number(4)), Lead: uint8(1 + seed%3)}}
 	c.RecallPart = func(*Branch, uint64, bool) {}
 	c.Held = held.Config{Memory: held.NewMemory(cmp.Or(s.memory, 1<<30)), Limits: func(keyspace.Table) held.Limits { return w.limits }, Seed: seed}
 	if w.oneIn(2) {

@@ -22,8 +22,21 @@ type rig struct {
 	granted []*Branch // after a wait
 }
 
+type noObserver struct{}
+
+func (noObserver) WaitBegan(*Wait)                    {}
+func (noObserver) WaitChanged(*Wait)                  {}
+func (noObserver) WaitEnded(*Wait)                    {}
+func (noObserver) Gained(*held.Holding, []held.Claim) {}
+func (noObserver) Lost(*Branch)                       {}
+func (noObserver) Released(*Branch)                   {}
+
+func (noObserver) Follows(keyspace.Table, keyspace.Mode, []keyspace.Key) bool { return false }
+
 // withoutGates is for tests that open thousands of transactions at once.
 var withoutGates = Bounds{Permits: 1 << 30, Few: 1 << 30}
+
+func neverSilent(*Branch) bool { return false }
 
 func newRig(tb testing.TB, budget int, memory int64, bounds Bounds) *rig {
 	r := &rig{TB: tb, memory: held.NewMemory(memory), limits: held.Limits{Budget: budget}, clock: clock.Time(time.Hour)}
@@ -35,6 +48,8 @@ func newRig(tb testing.TB, budget int, memory int64, bounds Bounds) *rig {
 				r.granted = append(r.granted, w.Branch)
 			}
 		},
+		Observer:   noObserver{},
+		Silent:     neverSilent,
 		Queuing:    func(*Wait) {},
 		Wanted:     func(*Branch, Block) {},
 		RecallPart: func(*Branch, uint64, bool) {},

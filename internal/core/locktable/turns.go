@@ -1,8 +1,6 @@
 package locktable
 
 import (
-	"cmp"
-
 	"rowlock/internal/clock"
 	"rowlock/internal/core/heap"
 	"rowlock/internal/net/wire"
@@ -37,7 +35,7 @@ func (q *keyQueue) comesTooLate(w *Wait, now clock.Time) bool {
 
 // givesUp returns the earlier of the deadline of w and its lock timeout, or 0 if it has neither.
 func (w *Wait) givesUp() clock.Time {
-	return min(cmp.Or(w.deadline, w.timesOut), cmp.Or(w.timesOut, w.deadline))
+	return clock.Earliest(w.deadline, w.timesOut)
 }
 
 // mostFoundLate bounds a step. Any that it leaves keep their turns a little longer.

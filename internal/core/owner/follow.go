@@ -160,7 +160,7 @@ func (s *shard) takeUp(w *locktable.Wait) {
 }
 
 func (p *following) hasEnoughLike(block *locktable.Block) bool {
-	alike, keys := 0, ShortKeys(block.Keys)
+	alike, keys := 0, block.Keys.Short()
 	for i := 0; i < len(p.waits) && alike < mostAlike; i++ {
 		f := p.waits[i]
 		if block.Blocker != nil && f.present.Holder == block.Blocker.ID || f.Table == block.Table && f.Keys == keys {
@@ -187,7 +187,7 @@ func (f *followed) hasLetGo() bool { return f.letGo != nil && *f.letGo >= f.look
 func (s *shard) blame(f *followed, block *locktable.Block, least time.Duration) {
 	defer func() { f.lookedAt = s.now }()
 	if block != nil && f.Mode == 0 {
-		f.Mode, f.Keys = block.Mode, ShortKeys(block.Keys)
+		f.Mode, f.Keys = block.Mode, block.Keys.Short()
 	}
 	isNamed := block != nil && block.Blocker != nil
 	if isNamed && block.Blocker.ID == f.present.Holder {
@@ -203,7 +203,7 @@ func (s *shard) blame(f *followed, block *locktable.Block, least time.Duration) 
 		s.tellBlocker(f, f.wait, nil, unnamedSince)
 	}
 	if isNamed {
-		f.present = Share{Holder: block.Blocker.ID, Label: block.Blocker.Label, Keys: ShortKeys(block.Keys), Gap: block.Gap, Queued: block.Queued}
+		f.present = Share{Holder: block.Blocker.ID, Label: block.Blocker.Label, Keys: block.Keys.Short(), Gap: block.Gap, Queued: block.Queued}
 		f.letGo = block.Blocker.LetGo()
 		s.tellBlocker(f, f.wait, block, f.began)
 	}
@@ -263,7 +263,7 @@ type PastWait struct {
 	Label        string
 	Table        keyspace.Table
 	Mode         keyspace.Mode  // 0 if nothing was found in its way
-	Keys         keyspace.Range // where it was first found stopped: see ShortKeys
+	Keys         keyspace.Range // where it was first found stopped: see keyspace.Range.Short
 	Began, Ended clock.Time
 	Granted      bool
 	Yielded      bool    // its transaction had, and waited holding nothing
@@ -279,7 +279,7 @@ type Share struct {
 	Gap, Queued bool // as in locktable.Block
 }
 
-const mostShares, shortKeyBytes = 4, 64
+const mostShares = 4
 
 func (w *PastWait) addShare(share Share) {
 	if i := slices.IndexFunc(w.Shares, func(o Share) bool { return o.Holder == share.Holder }); i >= 0 {
@@ -288,15 +288,4 @@ func (w *PastWait) addShare(share Share) {
 		shortest := slices.MinFunc(w.Shares, func(a, b Share) int { return cmp.Compare(a.Lasted, b.Lasted) })
 		w.Shares = slices.DeleteFunc(w.Shares, func(o Share) bool { return o == shortest })
 	}
-}
-
-// ShortKeys returns a copy of r as the history keeps it, with its ends cut to 64 bytes.
-func ShortKeys(r keyspace.Range) keyspace.Range {
-	short := func(k keyspace.Key) keyspace.Key {
-		if k.Len() <= shortKeyBytes {
-			return k.Clone()
-		}
-		return keyspace.Bytes(k.Append(nil)[:shortKeyBytes])
-	}
-	return keyspace.Range{Lo: short(r.Lo), Hi: short(r.Hi)}
 }

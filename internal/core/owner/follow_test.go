@@ -154,7 +154,7 @@ func BenchmarkShortWaits(b *testing.B) {
 
 func TestTheHistoryKeepsOnlyTheStartOfAKey(t *testing.T) {
 	long := keyspace.Bytes([]byte(strings.Repeat("k", 4096)))
-	if short := ShortKeys(keyspace.Range{Lo: keyspace.Int(1), Hi: long}); short.Lo != keyspace.Int(1) || short.Hi.Len() != shortKeyBytes {
+	if short := (keyspace.Range{Lo: keyspace.Int(1), Hi: long}).Short(); short.Lo != keyspace.Int(1) || short.Hi.Len() != 64 {
 		t.Errorf("got %v", short)
 	}
 }

@@ -226,7 +226,7 @@ func TestAStuckHolderIsToldWhenItIsWantedAndItsYieldIsNoted(t *testing.T) {
 	if len(yields) != 1 || r.Stats(r.now).Yields != 1 {
 		t.Fatalf("the yields are %v", yields)
 	}
-	if y := yields[0]; y.HeldUp.Waiter != b.id(1) || y.Shard != 7 || y.Stuck.Waiter != a.id(1) || y.Stuck.Holder != b.id(8) || y.Stuck.Label != "" || y.Stuck.Keys.Lo.Len() > shownKeyBytes {
+	if y := yields[0]; y.HeldUp.Waiter != b.id(1) || y.Shard != 7 || y.Stuck.Waiter != a.id(1) || y.Stuck.Holder != b.id(8) || y.Stuck.Label != "" || y.Stuck.Keys.Lo.Len() > 64 {
 		t.Errorf("the yield is %+v", y)
 	}
 }

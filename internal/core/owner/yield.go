@@ -40,7 +40,7 @@ func (s *shard) noteProgress(b *branch, r *wire.Request) {
 // wanted is locktable.Config.Wanted.
 func (s *shard) wanted(holder *locktable.Branch, by locktable.Block) {
 	b := branchOf(holder)
-	b.wanted.heldUp = new(waitOf(&by))
+	b.wanted.heldUp = new(by.Wait())
 	reply := s.newNotice(wire.Kind_WANTED, b)
 	reply.Call, reply.Blocker = b.wanted.stuckCall, s.blocker(&by)
 	s.tell(b, reply)
@@ -55,21 +55,14 @@ type Yield struct {
 	Stuck deadlock.Wait
 }
 
-// shownKeyBytes is how much is kept of a key that is only a client's word.
-const shownKeyBytes = 64
-
 // noteYield believes one YIELDED for each WANTED, so that a client cannot invent yields and push out those of others.
 // Who yielded and who waited are this node's own knowledge. Only the obstacle is the client's word.
 func (s *shard) noteYield(b *branch, obstacle *wire.Blocker) {
 	if b.wanted.heldUp == nil {
 		return
 	}
-	said := obstacle.GetWait()
-	stuck := deadlock.WaitOf(&wire.Wait{
-		Holder: said.GetHolder(), Table: said.GetTable(), Mode: said.GetMode(),
-		Lo: said.GetLo()[:min(len(said.GetLo()), shownKeyBytes)], Hi: said.GetHi()[:min(len(said.GetHi()), shownKeyBytes)],
-	})
-	stuck.Waiter, stuck.Label = b.id, b.label
+	said := deadlock.WaitOf(obstacle.GetWait())
+	stuck := deadlock.Wait{Waiter: b.id, Label: b.label, Holder: said.Holder, Table: said.Table, Mode: said.Mode, Keys: said.Keys.Short()}
 	s.counts.Yields++
 	s.o.history.addYield(Yield{At: s.now, HeldUp: *b.wanted.heldUp, Shard: int(obstacle.GetShard()), Stuck: stuck})
 	b.wanted.heldUp = nil

@@ -9,7 +9,6 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
-	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/node/api"
 	"rowlock/internal/node/server"
@@ -54,7 +53,7 @@ func selectsPast(f owner.Filter, w *owner.PastWait) bool {
 		return (f.Txns == nil || f.Txns[id]) && strings.Contains(label, f.Label)
 	}
 	if f.Key != nil {
-		f.Key = new(owner.ShortKeys(keyspace.Range{Lo: *f.Key}).Lo)
+		f.Key = new(f.Key.Short())
 	}
 	named, met := isNamed(w.Waiter, w.Label), meets(f, w.Table, w.Keys)
 	for _, s := range w.Shares {

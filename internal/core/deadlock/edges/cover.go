@@ -60,12 +60,9 @@ func (r *Reporter) spanAround(p *piece, holdings []*held.Holding) (span keyspace
 	all, left := []held.Claim{{Form: held.Explicit, Mode: p.mode, Range: keyspace.AllKeys}}, sampledRanges
 	for i := 0; i < r.cfg.Slice && left > 0; i++ {
 		_, at := math.Modf(float64(i) * math.Phi) // which spreads any number of places evenly
-		holdings[int(at*float64(len(holdings)))].InTheWay(all, func(_ *held.Claim, l held.Lock) bool {
-			if l.Form != held.Keys {
-				span, left, isUnderOne = p.narrow(span, l.Keys), left-1, isUnderOne || l.Keys.Covers(p.span)
-			}
-			return false
-		})
+		if in, l := holdings[int(at*float64(len(holdings)))].FirstInTheWay(all); in != nil && l.Form != held.Keys {
+			span, left, isUnderOne = p.narrow(span, l.Keys), left-1, isUnderOne || l.Keys.Covers(p.span)
+		}
 	}
 	return span, isUnderOne
 }

@@ -7,14 +7,10 @@ import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/held"
-	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/list"
 	"rowlock/internal/core/locktable"
 	"rowlock/internal/net/wire"
 )
-
-// shownKeyLen is how much of a key a victim is shown.
-const shownKeyLen = 64
 
 // A check is the hops of one order.
 type check struct {
@@ -76,7 +72,8 @@ func (f *Feed) check(o *wire.Order, finding *wire.Finding, now clock.Time) *chec
 	for i, hop := range o.Hops {
 		p := &c.pins[i]
 		if met := r.pin(p, hop, now); hop.GetShown() && p.standing == wire.Finding_HELD {
-			finding.Shown = append(finding.Shown, p.show(met))
+			met.Keys = met.Keys.Short()
+			finding.Shown = append(finding.Shown, met.Wait().Wire())
 		}
 		c.last, finding.Hops = hop, append(finding.Hops, p.standing)
 	}
@@ -87,7 +84,7 @@ func (r *Reporter) holderIn(hop *wire.Hop) *locktable.Branch {
 	return r.cfg.Branch(deadlock.TxnID{Client: hop.GetClient(), Seq: hop.GetSeq()})
 }
 
-func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met meeting) {
+func (r *Reporter) pin(p *pin, hop *wire.Hop, now clock.Time) (met locktable.Block) {
 	w, b := r.waits[hop.GetWait()], r.holderIn(hop)
 	if w == nil {
 		p.standing = wire.Finding_ENDED
@@ -118,30 +115,21 @@ func (r *Reporter) testEdges(w *wait, h *holder) {
 	r.lookSoon(w)
 }
 
-// A meeting is where a wait runs into a lock.
-type meeting struct {
-	mode keyspace.Mode // the wait's
-	keys keyspace.Range
-	gap  bool
-}
-
 // look reads off the lock table whether the holder is in the way of the wait.
-func (p *pin) look() (standing wire.Finding_Standing, met meeting) {
+func (p *pin) look() (standing wire.Finding_Standing, met locktable.Block) {
 	meet := func(in *held.Claim, l held.Lock) bool {
 		if p.isPart(l) {
 			standing = wire.Finding_PART
 			return true
 		}
-		standing, met = wire.Finding_HELD, meeting{in.Mode, overlap(in, l.Keys), in.Form == held.Coarsened || l.Form == held.Coarsened}
+		standing, met = wire.Finding_HELD, p.wait.BlockByLock(in, &l)
 		return false
 	}
-	if holding := p.holder.branch.Held.Holding(p.table()); holding != nil {
+	if holding := p.holder.branch.Held.Holding(p.wait.Holding.Table.ID); holding != nil {
 		p.wait.StoppedBy(holding, meet)
 	}
 	return standing, met
 }
-
-func (p *pin) table() keyspace.Table { return p.wait.Holding.Table.ID }
 
 // isPart is rule 8. A part that has been granted again since its recall has not been recalled.
 func (p *pin) isPart(l held.Lock) bool {
@@ -154,28 +142,6 @@ func (p *pin) isPart(l held.Lock) bool {
 		return true
 	}
 	return !is || p.at.Sub(recalled) < wire.Patience
-}
-
-// overlap returns the first key of c that lies in r, or if c is a range, all that they have in common.
-func overlap(c *held.Claim, r keyspace.Range) keyspace.Range {
-	if c.Form == held.Keys {
-		i, _ := slices.BinarySearchFunc(c.Keys, r.Lo, keyspace.Key.Compare)
-		return keyspace.Range{Lo: c.Keys[i], Hi: c.Keys[i]}
-	}
-	if r.Lo.Less(c.Range.Lo) {
-		r.Lo = c.Range.Lo
-	}
-	if c.Range.Hi.Less(r.Hi) {
-		r.Hi = c.Range.Hi
-	}
-	return r
-}
-
-func (p *pin) show(met meeting) *wire.Wait {
-	w := deadlock.Wait{Waiter: p.waiter.id, Label: p.wait.Branch.Label, Holder: p.holder.id, Table: p.table(), Mode: met.mode, Keys: met.keys, Gap: met.gap}
-	shown := w.Wire()
-	shown.Lo, shown.Hi = shown.Lo[:min(len(shown.Lo), shownKeyLen)], shown.Hi[:min(len(shown.Hi), shownKeyLen)]
-	return shown
 }
 
 func (r *Reporter) testPins(pins *list.Ring[pin]) {

@@ -85,11 +85,7 @@ func (r *Reporter) Due() (due clock.Time) {
 	if !r.leaving.Empty() || !r.crowded.Empty() || len(r.gains) > 0 {
 		return r.rested
 	}
-	sooner := func(t clock.Time) {
-		if due == 0 || t < due {
-			due = max(t, r.rested)
-		}
-	}
+	sooner := func(t clock.Time) { due = clock.Earliest(due, max(t, r.rested)) }
 	if len(r.agenda) > 0 {
 		sooner(r.agenda[0].due)
 	}

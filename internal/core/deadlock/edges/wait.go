@@ -47,36 +47,24 @@ type behind struct {
 
 func (b *behind) describe(m *wire.Edge) { m.Kind, m.Wait, m.Ahead = wire.Edge_BEHIND, b.wait, b.ahead }
 
-// waitOf returns nil for a wait that has no edges.
-func waitOf(lw *locktable.Wait) *wait {
-	if lw == nil || lw.Manner == wire.Manner_AWAIT {
-		return nil
-	}
-	w, _ := lw.Edges.(*wait)
-	return w
-}
+// waitOf is for a wait that has begun. The lock table tells of no other, and of no AWAIT.
+func waitOf(lw *locktable.Wait) *wait { return lw.Edges.(*wait) }
 
 // WaitBegan is part of locktable.Observer.
 func (r *Reporter) WaitBegan(lw *locktable.Wait) {
-	if lw.Manner == wire.Manner_AWAIT {
-		return
+	if lw.Edges == nil {
+		lw.Edges = new(wait)
 	}
 	w := waitOf(lw)
-	if w == nil {
-		w = new(wait)
-		lw.Edges = w
-	}
 	*w = wait{Wait: lw, number: r.number()}
 	r.lookBy(w, w.reportAt())
 }
 
 // WaitChanged is part of locktable.Observer.
 func (r *Reporter) WaitChanged(lw *locktable.Wait) {
-	switch w := waitOf(lw); {
-	case w == nil || w.number == 0:
-	case w.reported == nil:
+	if w := waitOf(lw); w.reported == nil {
 		r.lookBy(w, w.reportAt())
-	default:
+	} else {
 		r.lookSoon(w)
 	}
 }
@@ -84,9 +72,6 @@ func (r *Reporter) WaitChanged(lw *locktable.Wait) {
 // WaitEnded is part of locktable.Observer.
 func (r *Reporter) WaitEnded(lw *locktable.Wait) {
 	w := waitOf(lw)
-	if w == nil {
-		return
-	}
 	if w.place != 0 {
 		r.agenda.Remove(w.place)
 	}
@@ -179,11 +164,11 @@ func (r *Reporter) setNeeds(w *wait, wanted []piece) bool {
 }
 
 func (r *Reporter) setAhead(w *wait, to audience) {
-	ahead := waitOf(w.Ahead())
-	if ahead == nil {
+	if w.Ahead() == nil {
 		r.retract(&w.behind.edge)
 		return
 	}
+	ahead := waitOf(w.Ahead())
 	if ahead.reported == nil {
 		ahead.followed = true
 		r.lookSoon(ahead)

@@ -42,7 +42,6 @@ type name struct {
 type edge struct {
 	ends   [2]*vertex // where it leads in each direction
 	links  [2]list.Link[edge]
-	id     uint64
 	kind   wire.Edge_Kind
 	source *source // nil once it is gone
 	aside  *list.List[edge]
@@ -98,7 +97,7 @@ func (s *Searcher) add(src *source, m *wire.Edge) {
 		return
 	}
 	var from, to *vertex
-	e, id := &edge{id: m.Id, kind: m.Kind, source: src, aside: &s.pending}, deadlock.TxnID{Client: m.Client, Seq: m.Seq}
+	e, id := &edge{kind: m.Kind, source: src, aside: &s.pending}, deadlock.TxnID{Client: m.Client, Seq: m.Seq}
 	switch m.Kind {
 	case wire.Edge_WAITS:
 		from, to = s.txn(id), src.vertex(name{m.Wait, false})

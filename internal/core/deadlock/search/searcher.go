@@ -71,8 +71,8 @@ func (s *Searcher) Due() (due clock.Time) {
 		return 1
 	}
 	for _, t := range [...]*trial{s.trying.First(), s.resting.First(), s.sparing.First()} {
-		if t != nil && (due == 0 || t.deadline < due) {
-			due = t.deadline
+		if t != nil {
+			due = clock.Earliest(due, t.deadline)
 		}
 	}
 	return due
