@@ -2,6 +2,8 @@ package packed
 
 import (
 	"iter"
+	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -90,6 +92,7 @@ func (r *Rebuild) Finish() {
 type scratch struct {
 	entries, fresh []entry
 	space          []byte
+	ends           []int32 // of the buckets in sortInto
 }
 
 // scratches are shared by all shards, and are not charged.
@@ -108,15 +111,46 @@ func (s *scratch) of(keys []keyspace.Key, call uint64) []entry {
 	return s.entries
 }
 
+// sortInto first deals the entries into as many buckets, by their first words. That leaves scattered keys all but sorted,
+// where comparing them took two fifths of a rebuild.
+func (s *scratch) sortInto(sorted, entries []entry) {
+	least, most := uint64(math.MaxUint64), uint64(0)
+	for _, e := range entries {
+		least, most = min(least, wordOf(e.key)), max(most, wordOf(e.key))
+	}
+	bucketBits := bits.Len(uint(len(entries)))
+	shift := max(bits.Len64(most-least)-bucketBits, 0)
+	s.ends = append(s.ends[:0], make([]int32, 1<<bucketBits+1)...)
+	for _, e := range entries {
+		s.ends[(wordOf(e.key)-least)>>shift+1]++
+	}
+	for i := range s.ends[1:] {
+		s.ends[i+1] += s.ends[i]
+	}
+	for _, e := range entries {
+		end := &s.ends[(wordOf(e.key)-least)>>shift]
+		sorted[*end] = e
+		*end++
+	}
+	start := int32(0)
+	for _, end := range s.ends {
+		if end-start > 1 {
+			slices.SortFunc(sorted[start:end], byKey)
+		}
+		start = end
+	}
+}
+
 // unpack returns the live entries of some groups in a row, in order.
 func (s *scratch) unpack(groups []group) []entry {
-	s.entries, s.space = s.entries[:0], s.space[:0]
-	fresh := s.fresh[:0]
+	s.entries = s.entries[:0]
 	for _, g := range groups {
-		fresh = slices.AppendSeq(fresh, entriesOf(g.inbox, g.inboxTo))
+		s.entries = slices.AppendSeq(s.entries, entriesOf(g.inbox, g.inboxTo))
 	}
-	slices.SortFunc(fresh, byKey)
-	s.fresh = fresh
+	s.fresh = slices.Grow(s.fresh[:0], len(s.entries))[:len(s.entries)]
+	s.sortInto(s.fresh, s.entries)
+	s.entries, s.space = s.entries[:0], s.space[:0]
+	fresh := s.fresh
 	for _, g := range groups {
 		for li := range g.leaves {
 			for l, i := &g.leaves[li], 0; i < int(l.n); i++ {
