@@ -11,4 +11,7 @@ Ids: none (found later). State: fixed.
 **Fix.** The call fails after 4 s of doubt, as one does whose own grant cannot be trusted. The transaction keeps its earlier locks.
 Only the time in which the owner answers counts, so a prepared transaction still outwaits a failover or a power cut. A route that is so uneven that it counts as away is outwaited too.
 
+A model-run second reading found that each failure began the 4 s anew. So of eight calls at once, the last waited for half a minute with its key locked. Each call now counts from its own start.
+The same reading found nothing wrong with `Release`, which needs trust only up to the moment of its call, and now has a test there.
+
 **Test.** `TestAPreparedCallFailsIfEveryAnswerIsOlderThanItsTrust` in `lab/sim/world`. On the real node the calls failed after 5.3 to 7.7 s, with an error that names the round trip.
