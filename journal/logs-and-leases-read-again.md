@@ -45,6 +45,6 @@ The rest of the contract's changes are additions, or apply only under an adaptiv
 
 - Neither checker knows which keys are busy. On any key, `lab/check` counts sharers that were asked together as one pass, and the simulator excuses whoever could have joined a phase. Passes by writers are counted as before.
 - The lock table's model takes from the table whether a call is phased, and that of `held` when an adaptive budget has fallen for memory. Scripts and direct tests pin those rules.
-- `chaos` excuses any closure once any one folder has been lost. So under random faults only the simulator requires that one bad folder is harmless.
+- `chaos` excused any closure once any one folder had been lost. It has since been tightened: a node logs which disks should have had each lost shard's locks, and each of those must have lost its folder at some time in the run.
 - `TestScatteredNightBlocksOnlyItsOwnRows` has an adaptive budget, and no longer a large fixed one.
 - The simulator's clocks only drift, and it has no gateway. So it checks neither the margin above nor rule 28.

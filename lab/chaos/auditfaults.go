@@ -144,14 +144,14 @@ func (a audit) timeFailover(b *blow, inject func() error) func() error {
 }
 
 func (a audit) emptyNodesDisk(b *blow) func() error {
-	a.hasLostFolder.Store(true)
+	a.noteLostFolder(b.node)
 	a.endsNode(b, true)
 	return func() error { return a.restart(step{node: b.node, length: restartDelay}, os.RemoveAll) }
 }
 
 // oldNodesDisk kills a node, and gives it its folder of a second before.
 func (a audit) oldNodesDisk(b *blow) func() error {
-	a.hasLostFolder.Store(true)
+	a.noteLostFolder(b.node)
 	a.endsNode(b, true)
 	return func() error {
 		err := errors.Join(a.cluster.Signal(b.node, syscall.SIGSTOP), keepCopy(a.cluster.Nodes()[b.node].Dir), a.cluster.Signal(b.node, syscall.SIGCONT))
@@ -266,7 +266,7 @@ func (a audit) command(args ...string) error {
 // restore loses every node with its disk, and founds a cluster at the same addresses from the backup that was taken before all faults.
 // The old clients are killed only once new ones run, so that they can still trust their locks if the new cluster is early.
 func (a audit) restore(b *blow) func() error {
-	a.hasLostFolder.Store(true)
+	a.closedByOperator.Store(true)
 	a.endsAll(b)
 	return func() error {
 		ctx, cancel := context.WithTimeout(a.ctx, recovery)

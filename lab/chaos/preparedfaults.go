@@ -111,7 +111,7 @@ func (r *run) restartTogether(s step, nodes []int, signal os.Signal, withoutLogs
 		err = errors.Join(err, awaitEnd(r.ctx, r.cluster.Ended(i)))
 	}
 	for _, i := range withoutLogs {
-		r.hasLostFolder.Store(true)
+		r.noteLostFolder(i)
 		err = errors.Join(err, os.RemoveAll(r.cluster.PreparedLog(i)))
 	}
 	workload.Sleep(r.ctx, s.length)

@@ -77,7 +77,7 @@ func (r *run) loseDisk(s step, tamper func(dir string) error) error {
 			return nil
 		}
 	}
-	r.hasLostFolder.Store(true)
+	r.noteLostFolder(s.node)
 	if err := r.restart(s, tamper); err != nil {
 		return err
 	}

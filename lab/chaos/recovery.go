@@ -68,6 +68,7 @@ func (r *run) checkRecovery() {
 		return
 	}
 	r.stopDatabase()
+	r.checkClosures()
 	if err := errors.Join(r.finishPrepared(ctx), lockEverything(ctx, r.cluster.Seeds(), r.cluster.Certs("client"))); err != nil {
 		r.problem("after the faults: %v", err)
 		return

@@ -70,7 +70,7 @@ type run struct {
 
 	stopDatabase     func()
 	closedByOperator atomic.Bool
-	hasLostFolder    atomic.Bool // or its log of prepared locks
+	lostFolders      sync.Map    // by the addresses of their nodes
 	hasPrepared      atomic.Bool // some client's Prepare has returned nil
 
 	mu     sync.Mutex

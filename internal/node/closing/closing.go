@@ -77,6 +77,7 @@ func (c *Closer) stepClose(ctx context.Context, in *placement.Incarnation, m *pl
 	}
 	if !m.Closure.Closed {
 		c.Log.Warn("closing the cluster to all but the recovery of its databases", "lost_shards", len(lost))
+		c.logLosses(m, ifLost)
 		return apply(ctx, in, placement.Close(m))
 	}
 	if err := c.save(ctx, in, m); err != nil {
@@ -89,7 +90,21 @@ func (c *Closer) stepClose(ctx context.Context, in *placement.Incarnation, m *pl
 		return errors.New("the leases of the lost shards' former owners have yet to run out")
 	}
 	c.Log.Warn("giving up the prepared locks of lost shards, which begin empty", "shards", len(lost))
+	c.logLosses(m, ifLost)
 	return apply(ctx, in, placement.GiveUpLost(m, in.Cluster().Floor)...)
+}
+
+// logLosses says which folders should have had the prepared locks of the lost shards. Nothing else will, once their marks are cleared.
+func (c *Closer) logLosses(m *placement.Map, ifLost bool) {
+	type place struct{ holders, disks string }
+	shards := map[place]int{}
+	for _, mark := range m.LostMarks() {
+		disks := mark.Disks()
+		shards[place{strings.Join(mark.Addrs(), ","), strings.Trim(disks[0]+","+disks[1], ",")}]++
+	}
+	for at, count := range shards {
+		c.Log.Warn("prepared locks are missing", "shards", count, "holders", at.holders, "disks", at.disks, "if_lost", ifLost)
+	}
 }
 
 // Reopen answers api.Client.Reopen.
