@@ -14,4 +14,6 @@ It started without a warning, and granted the second transaction's key to anothe
 
 **Cost.** A disk that tears a write of 80 bytes within one sector now loses its log in that power cut. The shard then comes from the other disk, or stays closed.
 
+A model-run second reading found no fault in that. A disk that loses a whole synced write of a root still leaves an old copy, which only a second disk shows.
+
 **Test.** `TestADamagedRootDoesNotUndoACommit` in `internal/node/preparedlog`. `TestDamageIsNeverBelieved` now accepts only the last position, or none.

@@ -219,7 +219,6 @@ func TestALaterFormatIsLeftAlone(t *testing.T) {
 
 var damages = flag.Int("damages", 600, "how many TestDamageIsNeverBelieved tries")
 
-// Damage to the latest of bbolt's two roots gives the commit before, which is an old copy with that copy's position.
 func TestDamageIsNeverBelieved(t *testing.T) {
 	r := newRig(t)
 	for txn := range uint64(60) {
