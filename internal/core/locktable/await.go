@@ -35,7 +35,7 @@ func (s *Shard) lookAtAwait(w *Wait) (ends bool) {
 		s.standAside(w)
 		w.place = leaving
 		s.pace(s.now.Sub(w.Since))
-		s.wakeQueue.line.push(&w.link, w)
+		s.wakeQueue.line.Push(&w.link, w)
 	default:
 		return true
 	}

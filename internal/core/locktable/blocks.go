@@ -7,6 +7,7 @@ import (
 	"rowlock/internal/core/deadlock"
 	"rowlock/internal/core/held"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/list"
 )
 
 // A Block is one reason why a call waits.
@@ -149,8 +150,8 @@ func anyTable(keyspace.Table) bool { return true }
 // BlockingIn is Blocking for only some tables.
 func (b *Branch) BlockingIn(counts func(keyspace.Table) bool) (block Block, found bool) {
 	for _, locks := range b.Held.Holdings() {
-		holdingOf(locks).eachLine(func(q *line[Wait]) {
-			if w := q.first(); w != nil && !found && counts(locks.Table.ID) {
+		holdingOf(locks).eachLine(func(q *list.Ring[Wait]) {
+			if w := q.First(); w != nil && !found && counts(locks.Table.ID) {
 				if in, l := locks.FirstInTheWay(w.Need()); in != nil {
 					block, found = w.BlockByLock(in, &l), true
 				}

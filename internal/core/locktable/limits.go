@@ -8,21 +8,21 @@ package locktable
 func (s *Shard) NoteLimits() {
 	s.store.NoteLimits()
 	s.limitChanges++
-	s.underOldLimits.take(&s.underNewLimits)
+	s.underOldLimits.Take(&s.underNewLimits)
 }
 
 // watchLimits must follow when h has begun a wait.
 func (s *Shard) watchLimits(h *holding) {
-	if !h.review.link.inLine() {
-		s.underNewLimits.push(&h.review.link, h)
+	if !h.review.link.Listed() {
+		s.underNewLimits.Push(&h.review.link, h)
 	}
 }
 
 // applyLimits reviews one slice of the waits that began under other limits.
 func (s *Shard) applyLimits() {
-	for left := sliceSteps; left > 0 && s.underOldLimits.first() != nil; {
-		h := s.underOldLimits.first()
-		h.review.link.leave()
+	for left := sliceSteps; left > 0 && !s.underOldLimits.Empty(); {
+		h := s.underOldLimits.First()
+		h.review.link.Leave()
 		s.reviewWaits(h, restlessWaits)
 		left -= 1 + len(h.waits)
 	}

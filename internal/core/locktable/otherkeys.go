@@ -1,6 +1,9 @@
 package locktable
 
-import "rowlock/internal/clock"
+import (
+	"rowlock/internal/clock"
+	"rowlock/internal/core/list"
+)
 
 // A call in a crowd is in the index only at its stop. Its other keys matter just to a holder that asks whether it holds anybody up,
 // in order to yield or under an idle limit. Mostly none asks, and most waits are short. So those keys get an index of their own,
@@ -8,7 +11,7 @@ import "rowlock/internal/clock"
 
 // otherKeys is what a wait keeps for that.
 type otherKeys struct {
-	link    link[Wait] // in Shard.unlisted, until they have entries
+	link    list.Link[Wait] // in Shard.unlisted, until they have entries
 	since   clock.Time
 	entries []entry
 }
@@ -18,15 +21,15 @@ func (s *Shard) deferOtherKeys(w *Wait) {
 	if w.onlyAwaitsTurn() {
 		return // the holder of its key finds the front of its queue
 	}
-	if o := &w.others; !o.link.inLine() && o.entries == nil && w.indexed.len() < countKeys(w.need) && w.indexed != allKeys {
+	if o := &w.others; !o.link.Listed() && o.entries == nil && w.indexed.len() < countKeys(w.need) && w.indexed != allKeys {
 		o.since = s.now
-		s.unlisted.push(&o.link, w)
+		s.unlisted.Push(&o.link, w)
 	}
 }
 
 // listingDue returns when listOtherKeys has something to do, or 0.
 func (s *Shard) listingDue() clock.Time {
-	if w := s.unlisted.first(); w != nil && w.others.since <= s.holderAsked {
+	if w := s.unlisted.First(); w != nil && w.others.since <= s.holderAsked {
 		return w.others.since
 	}
 	return 0
@@ -34,8 +37,8 @@ func (s *Shard) listingDue() clock.Time {
 
 func (s *Shard) listOtherKeys() {
 	for effort := sliceSteps; effort > 0 && s.listingDue() != 0 && s.listingDue() <= s.now; {
-		w := s.unlisted.first()
-		w.others.link.leave()
+		w := s.unlisted.First()
+		w.others.link.Leave()
 		w.others.entries = s.appendPoints(make([]entry, 0, countKeys(w.need)-w.indexed.len()), w, ^w.indexed)
 		for i := range w.others.entries {
 			e := &w.others.entries[i]
@@ -50,6 +53,6 @@ func (w *Wait) unlistOtherKeys() {
 	for i := range w.others.entries {
 		w.holding.table.otherKeys.put(&w.others.entries[i], 0)
 	}
-	w.others.link.leave()
+	w.others.link.Leave()
 	w.others.entries = nil
 }

@@ -3,6 +3,7 @@ package locktable
 import (
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/list"
 	"rowlock/internal/net/wire"
 )
 
@@ -35,7 +36,7 @@ type progress struct {
 	wasStuck  bool // so it is part of a pile
 
 	holdsSince clock.Time
-	timer      link[Branch] // in Shard.active, unless it has run for too long or is stuck
+	timer      list.Link[Branch] // in Shard.active, unless it has run for too long or is stuck
 	timerEnds  clock.Time
 	activity   activity
 	// It has got through a wait after holding locks for as long as a cycle may last. So it is a long transaction that only goes on
@@ -106,7 +107,7 @@ func (s *Shard) noteLocks(h *holding) {
 	b := h.branch
 	switch {
 	case h.held.Entries() == 0 && b.Held.Weight() == 0:
-		b.timer.leave()
+		b.timer.Leave()
 		b.progress = progress{} // its client will say no more of it here
 	case b.holdsSince == 0:
 		b.holdsSince = s.now
@@ -123,7 +124,7 @@ func (s *Shard) noteLocks(h *holding) {
 
 func (s *Shard) restartTimer(b *Branch) {
 	b.timerEnds = s.now.Add(wire.LongAfter)
-	s.active.push(&b.timer, b)
+	s.active.Push(&b.timer, b)
 }
 
 // moves reports whether b is on its way to its end. One that stands in a queue is believed for as long as its client is heard from:
@@ -138,8 +139,8 @@ func (s *Shard) moves(b *Branch) bool {
 
 // retireHolders sees to those that may have ceased to move. While nobody waits it is left to the next grant, so a calm shard needs no timer.
 func (s *Shard) retireHolders(most int) {
-	for b := s.active.first(); b != nil && b.timerEnds <= s.now && most > 0; b, most = s.active.first(), most-1 {
-		b.timer.leave()
+	for b := s.active.First(); b != nil && b.timerEnds <= s.now && most > 0; b, most = s.active.First(), most-1 {
+		b.timer.Leave()
 		s.noteActivity(b)
 		if a := b.waiting(); a == blocked || a == blockedDeep {
 			s.restartTimer(b)

@@ -445,7 +445,7 @@ func (w *world) finish() {
 		w.release(i)
 	}
 	w.sleep(0)
-	if s := w.shard; s.store.Bytes() != 0 || s.waiting+s.outside+s.closedGates+len(s.timers)+len(w.seen) != 0 || s.active.first() != nil {
+	if s := w.shard; s.store.Bytes() != 0 || s.waiting+s.outside+s.closedGates+len(s.timers)+len(w.seen) != 0 || !s.active.Empty() {
 		w.Fatalf("%d bytes and %d waits are left", s.store.Bytes(), s.waiting)
 	}
 	w.checkGates()

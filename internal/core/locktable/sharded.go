@@ -45,10 +45,7 @@ func (tb *table) hasProvenRoom() bool {
 
 // letBystandersIn is for those that came too early to be told apart, or while another call waited in their table.
 func (s *Shard) letBystandersIn() {
-	at := s.shardedGate.outside.last()
-	for looks := mostTicked; looks > 0 && at.of != nil; looks-- {
-		w := at.of
-		at = at.prev
+	for w := range s.shardedGate.outside.Backward(mostTicked) {
 		if w.holding.table.standsBy(1) {
 			w.holding.permit = exempt
 			s.wake(w)

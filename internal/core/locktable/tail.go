@@ -294,7 +294,7 @@ func (s *Shard) awaitTurn(w *Wait, res *Result) {
 // lookAtTurn is for one whose timer has run out, and reports whether it is called back.
 func (s *Shard) lookAtTurn(w *Wait) (ends bool) {
 	q := w.queue
-	if w.link.leave(); q.front == 0 {
+	if w.link.Leave(); q.front == 0 {
 		q.sent = q.nextCallBack(s.now)
 	}
 	return q.front == 0

@@ -91,11 +91,7 @@ func (s *Shard) inflated(locks *held.Branch, first *held.Thin) {
 	}
 	b.holdsSince, b.timerEnds = first.Since, first.Since.Add(wire.LongAfter)
 	// The search for its place is bounded. Out of order, it only counts as running for a little longer.
-	at := s.active.last()
-	for steps := 0; steps < sliceSteps && at.of != nil && at.of.timerEnds > b.timerEnds; steps++ {
-		at = at.prev
-	}
-	b.timer.insertAfter(at, b)
+	s.active.PushPast(&b.timer, b, sliceSteps, func(o *Branch) bool { return o.timerEnds > b.timerEnds })
 	s.config.Inflated(b, first)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/list"
 	"rowlock/internal/net/wire"
 )
 
@@ -12,7 +13,7 @@ import (
 // keep their ages and their reservations. All at once, they and whatever their transactions do next would stand in front of
 // everybody else, on every link and at every owner that they go on to.
 type wakeQueue struct {
-	line  line[Wait]
+	line  list.Ring[Wait]
 	gap   time.Duration // between two calls
 	next  clock.Time
 	delay time.Duration // see NoteDelay
@@ -46,17 +47,17 @@ func spreadFor(waited time.Duration) time.Duration {
 // gather moves the calls that wait for h into the wake queue, if h is large, or long at a node that is behind.
 // Release must follow. Whoever has only a few keys may be passing on a hot one, and that must not wait.
 func (s *Shard) gather(h *holding) {
-	if s.waiting < 2 || h.behindRange.first() == nil && h.parked.first() == nil && h.awaiting.first() == nil {
+	if s.waiting < 2 || h.behindRange.Empty() && h.parked.Empty() && h.awaiting.Empty() {
 		return
 	}
 	lasted := s.now.Sub(h.branch.holdsSince)
-	if s.wakeQueue.line.first() != nil && spreadFor(lasted) < longestSpread/wakeQueueSpeedup {
+	if !s.wakeQueue.line.Empty() && spreadFor(lasted) < longestSpread/wakeQueueSpeedup {
 		return // its few waiters could only keep their time by hurrying all those ahead of them
 	}
 	if spreadFor(lasted) >= leastSpread && h.large() || lasted >= wire.LongAfter && s.wakeQueue.delay > wire.Tick {
 		s.pace(lasted)
 		s.upsets++
-		h.eachLine(s.wakeQueue.line.take)
+		h.eachLine(s.wakeQueue.line.Take)
 	}
 }
 
@@ -64,7 +65,7 @@ func (h *holding) large() bool {
 	if h.held.Coarsened() || h.held.Entries() >= keyspace.ManyKeys {
 		return true
 	}
-	w := h.parked.first()
+	w := h.parked.First()
 	return w != nil && w.scope.extent == inRange
 }
 
@@ -72,7 +73,7 @@ func (h *holding) large() bool {
 func (s *Shard) pace(lasted time.Duration) {
 	q := &s.wakeQueue
 	gap := min(max(spreadFor(lasted)/time.Duration(s.waiting), leastWakeGap), longestWakeGap)
-	if q.line.first() == nil {
+	if q.line.Empty() {
 		q.gap, q.next = gap, max(q.next, s.now)
 	}
 	q.gap = min(q.gap, gap)
@@ -82,9 +83,9 @@ func (s *Shard) pace(lasted time.Duration) {
 func (s *Shard) letGo() {
 	q := &s.wakeQueue
 	q.next = max(q.next, s.now.Add(-mostOverdue))
-	for w := q.line.first(); w != nil && q.next <= s.now; w = q.line.first() {
+	for w := q.line.First(); w != nil && q.next <= s.now; w = q.line.First() {
 		q.next = q.next.Add(max(q.gap, min(q.delay/wakesPerDelay, slowestWakeGap)))
-		if s.runQueue.push(&w.link, w); w.Manner == wire.Manner_AWAIT {
+		if s.runQueue.Push(&w.link, w); w.Manner == wire.Manner_AWAIT {
 			w.place = leaving
 		}
 	}
@@ -92,7 +93,7 @@ func (s *Shard) letGo() {
 
 // mayBeDue reports whether w may stand in a line of Work's or in the wake queue. Whole lines are moved there unseen.
 func (s *Shard) mayBeDue(w *Wait) bool {
-	return w.looked == 0 || w.looked != s.upsets && (s.runQueue.first() != nil || s.wakeQueue.line.first() != nil)
+	return w.looked == 0 || w.looked != s.upsets && (!s.runQueue.Empty() || !s.wakeQueue.line.Empty())
 }
 
 // HasStaleSeal reports whether w has been woken, and still reserves no more than the range that last blocked it allowed.
@@ -100,7 +101,7 @@ func (w *Wait) HasStaleSeal() bool { return w.scope.sealed() && w.Branch.shard.m
 
 // hurry wakes a call that another has queued behind, if it may be in the wake queue. That costs it one needless look at most.
 func (s *Shard) hurry(w *Wait) {
-	if s.wakeQueue.line.first() != nil && w.behind == nil && s.mayBeDue(w) {
+	if !s.wakeQueue.line.Empty() && w.behind == nil && s.mayBeDue(w) {
 		s.wake(w)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/deadlock/list"
+	"rowlock/internal/core/list"
 	"rowlock/internal/net/wire"
 )
 
@@ -25,7 +25,7 @@ type Feed struct {
 	edges      int
 	silent     bool            // rule 6
 	legs, room int             // rule 9: how many it has on trial, and may have
-	aside      list.List[edge] // while it is busy
+	aside      list.Ring[edge] // while it is busy
 }
 
 func (f *Feed) busy() bool { return f.silent || f.legs >= f.room }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"rowlock/internal/core/deadlock"
-	"rowlock/internal/core/deadlock/list"
+	"rowlock/internal/core/list"
 	"rowlock/internal/net/wire"
 )
 
@@ -22,7 +22,7 @@ func (d direction) reverse() direction { return 1 - d }
 type vertex struct {
 	level float64  // no admitted edge leads to a lower one
 	visit [2]int32 // its place in each side of the latest search, if the visit there is its own
-	edges [2]list.List[edge]
+	edges [2]list.Ring[edge]
 	name  name    // of a wait or a claim
 	txn   *vertex // a transaction's is itself, and a wait's is its transaction, if that is known
 	uses  int     // edges, and trials whose victim it is
@@ -44,7 +44,7 @@ type edge struct {
 	links  [2]list.Link[edge]
 	kind   wire.Edge_Kind
 	source *source // nil once it is gone
-	aside  *list.List[edge]
+	aside  *list.Ring[edge]
 	rank   *rank // WAITS
 }
 
@@ -71,25 +71,20 @@ func (a rank) compare(b rank) int {
 func (e *edge) link() {
 	e.unlink()
 	for _, d := range [...]direction{forward, backward} {
-		e.ends[d.reverse()].edges[d].Push(e, &e.links[d])
+		e.ends[d.reverse()].edges[d].Push(&e.links[d], e)
 	}
 }
 
-func (e *edge) setAside(in *list.List[edge]) {
+func (e *edge) setAside(in *list.Ring[edge]) {
 	e.unlink()
 	e.aside = in
-	in.Push(e, &e.links[0])
+	in.Push(&e.links[0], e)
 }
 
 func (e *edge) unlink() {
-	if e.aside != nil {
-		e.aside.Remove(&e.links[0])
-		e.aside = nil
-		return
-	}
-	for _, d := range [...]direction{forward, backward} {
-		e.ends[d.reverse()].edges[d].Remove(&e.links[d])
-	}
+	e.aside = nil
+	e.links[forward].Leave()
+	e.links[backward].Leave()
 }
 
 func (s *Searcher) add(src *source, m *wire.Edge) {
@@ -112,7 +107,7 @@ func (s *Searcher) add(src *source, m *wire.Edge) {
 		return
 	}
 	e.ends[forward], e.ends[backward], src.edges[m.Id] = to, from, e
-	s.pending.Push(e, &e.links[0])
+	s.pending.Push(&e.links[0], e)
 	s.counts.Edges++
 	src.feed.edges++
 }

@@ -6,7 +6,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/deadlock"
-	"rowlock/internal/core/deadlock/list"
+	"rowlock/internal/core/list"
 	"rowlock/internal/net/wire"
 )
 
@@ -41,7 +41,7 @@ type Searcher struct {
 	sources map[uint32][]*source // by shard
 	txns    map[deadlock.TxnID]*vertex
 
-	pending list.List[edge]
+	pending list.Ring[edge]
 	batch   []*edge // the oldest that are pending, in the order of rule 7
 	sides   [2]side
 
@@ -50,7 +50,7 @@ type Searcher struct {
 	tried    int             // hops
 	ready    []*trial        // for their next round
 	// Each is in the order of its deadlines.
-	trying, resting, sparing list.List[trial]
+	trying, resting, sparing list.Ring[trial]
 }
 
 // New returns a searcher that knows no edge.
@@ -78,7 +78,7 @@ func (s *Searcher) Due() (due clock.Time) {
 	return due
 }
 
-func (s *Searcher) searching() bool { return s.pending.Len() > 0 && s.tried < maxTried }
+func (s *Searcher) searching() bool { return !s.pending.Empty() && s.tried < maxTried }
 
 // Work does one slice of what is due.
 func (s *Searcher) Work(now clock.Time) {
@@ -86,7 +86,7 @@ func (s *Searcher) Work(now clock.Time) {
 	for end := s.counts.Followed + uint64(s.cfg.Slice); s.searching() && s.counts.Followed < end; s.counts.Followed++ {
 		s.admit(s.nextPending(), now)
 	}
-	if s.pending.Len() == 0 {
+	if s.pending.Empty() {
 		s.batch = nil
 	}
 	ready := s.ready
@@ -133,7 +133,7 @@ func (s *Searcher) admit(e *edge, now clock.Time) {
 }
 
 // bringBack is rule 3.
-func (s *Searcher) bringBack(aside *list.List[edge]) {
+func (s *Searcher) bringBack(aside *list.Ring[edge]) {
 	for e := range aside.All {
 		e.setAside(&s.pending)
 	}

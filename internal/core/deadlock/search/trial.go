@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
-	"rowlock/internal/core/deadlock/list"
+	"rowlock/internal/core/list"
 	"rowlock/internal/net/wire"
 )
 
@@ -39,10 +39,9 @@ type trial struct {
 	legs    []*leg
 	awaited int
 	overdue bool
-	aside   list.List[edge]
+	aside   list.Ring[edge]
 
 	deadline clock.Time
-	timer    *list.List[trial]
 	inTimer  list.Link[trial]
 }
 
@@ -270,21 +269,18 @@ func (s *Searcher) rest(edges []*edge, now clock.Time) {
 			e.setAside(&t.aside)
 		}
 	}
-	if t.aside.Len() > 0 {
+	if !t.aside.Empty() {
 		t.await(&s.resting, now.Add(restFor))
 	}
 }
 
-func (t *trial) await(timer *list.List[trial], deadline clock.Time) {
-	if t.timer != nil {
-		t.timer.Remove(&t.inTimer)
-	}
-	t.timer, t.deadline = timer, deadline
-	timer.Push(t, &t.inTimer)
+func (t *trial) await(timer *list.Ring[trial], deadline clock.Time) {
+	t.deadline = deadline
+	timer.Push(&t.inTimer, t)
 }
 
 func (s *Searcher) expire(now clock.Time) {
-	for _, timer := range [...]*list.List[trial]{&s.trying, &s.resting, &s.sparing} {
+	for _, timer := range [...]*list.Ring[trial]{&s.trying, &s.resting, &s.sparing} {
 		for t := timer.First(); t != nil && t.deadline <= now; t = timer.First() {
 			for _, l := range t.legs {
 				if f := l.source.feed; s.legs[l.id] != nil {
@@ -302,7 +298,7 @@ func (s *Searcher) expire(now clock.Time) {
 // end brings back whatever t has set aside.
 func (s *Searcher) end(t *trial) {
 	t.phase = over
-	t.timer.Remove(&t.inTimer)
+	t.inTimer.Leave()
 	s.dismiss(t)
 	s.bringBack(&t.aside)
 	if v := t.victim; v != nil {
