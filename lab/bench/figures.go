@@ -81,6 +81,9 @@ func (r *Result) Figures() []Figure {
 	}
 	r.floorFigures(&fs)
 	fs.add("conflicts", float64(r.Conflicts))
+	if r.Lapsed > 0 {
+		fs.add("granted_after_lapsed_trust", float64(r.Lapsed))
+	}
 	return fs
 }
 

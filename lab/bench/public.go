@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"rowlock"
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/net/certs"
 	pb "rowlock/internal/node/gateway/rowlockv1"
@@ -90,6 +91,31 @@ type publicTxn struct {
 
 	mayYield bool
 	retryOf  publicName
+
+	heldThrough atomic.Int64 // a clock.Time
+	hasFailed   bool         // a call has, so it may be a victim, whose Release can succeed without its locks
+}
+
+// HeldThrough implements exclusion.Remote.
+func (t *publicTxn) HeldThrough() clock.Time { return clock.Time(t.heldThrough.Load()) }
+
+// noteSuccess is for a reply which says that the locks were held when its request was sent, and will be for trustMs from then.
+func (t *publicTxn) noteSuccess(sent clock.Time, trustMs uint32) {
+	through := int64(sent.Add(time.Duration(trustMs) * time.Millisecond))
+	for old := t.heldThrough.Load(); old < through && !t.heldThrough.CompareAndSwap(old, through); {
+		old = t.heldThrough.Load()
+	}
+}
+
+func (t *publicTxn) call(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
+	sent := clock.Now()
+	answer, err := t.conn.call(ctx, t, command)
+	if _, releases := command.Request.(*pb.Command_Release); err != nil {
+		t.hasFailed = true
+	} else if !releases || !t.hasFailed {
+		t.noteSuccess(sent, answer.GetTrustMs())
+	}
+	return answer, err
 }
 
 // A publicName is what a transaction goes by in a stream, or in single requests.
@@ -118,7 +144,7 @@ func publicRequest(table keyspace.Table, mode keyspace.Mode, keys []keyspace.Key
 func (t *publicTxn) LockAvailable(ctx context.Context, table keyspace.Table, mode keyspace.Mode, limit int, keys []keyspace.Key) (taken []keyspace.Key, _ error) {
 	r := publicRequest(table, mode, keys)
 	available := &pb.LockAvailableRequest{Table: r.Table, Sharded: r.Sharded, Mode: r.Mode, Keys: r.Keys, Limit: uint32(limit)}
-	reply, err := t.conn.call(ctx, t, &pb.Command{Request: &pb.Command_LockAvailable{LockAvailable: available}})
+	reply, err := t.call(ctx, &pb.Command{Request: &pb.Command_LockAvailable{LockAvailable: available}})
 	for _, k := range reply.GetKeys() {
 		taken = append(taken, keyspace.Bytes(k.Bytes))
 	}
@@ -134,7 +160,7 @@ func (t *publicTxn) Lock(ctx context.Context, table keyspace.Table, mode keyspac
 			others = append(others, k)
 		}
 	}
-	reply, err := t.conn.call(ctx, t, &pb.Command{Request: &pb.Command_Lock{Lock: publicRequest(table, mode, others)}, Ints: ints})
+	reply, err := t.call(ctx, &pb.Command{Request: &pb.Command_Lock{Lock: publicRequest(table, mode, others)}, Ints: ints})
 	if err != nil {
 		return grant, err
 	}
@@ -152,18 +178,18 @@ func (t *publicTxn) Validate(ctx context.Context) error {
 	if t.publicName == (publicName{}) {
 		return nil
 	}
-	_, err := t.conn.call(ctx, t, &pb.Command{Request: &pb.Command_Validate{}})
+	_, err := t.call(ctx, &pb.Command{Request: &pb.Command_Validate{}})
 	return err
 }
 
-// Err excuses nothing, so a run in which a lock is lost may count a conflict.
+// Err excuses nothing. The check of exclusion goes by HeldThrough.
 func (t *publicTxn) Err() error { return nil }
 
 func (t *publicTxn) Release(ctx context.Context) error {
 	if t.publicName == (publicName{}) {
 		return nil
 	}
-	_, err := t.conn.call(ctx, t, &pb.Command{Request: &pb.Command_Release{}})
+	_, err := t.call(ctx, &pb.Command{Request: &pb.Command_Release{}})
 	return err
 }
 

@@ -20,11 +20,11 @@ type singleRequests struct {
 	conn *grpc.ClientConn
 
 	mu   sync.Mutex
-	open map[string]struct{}
+	open map[string]*publicTxn
 }
 
 func sendSingleRequests(ctx context.Context, conn *grpc.ClientConn) (publicWay, error) {
-	s := &singleRequests{conn: conn, open: map[string]struct{}{}}
+	s := &singleRequests{conn: conn, open: map[string]*publicTxn{}}
 	go s.keepAlive(ctx)
 	return s, nil
 }
@@ -35,7 +35,23 @@ func (s *singleRequests) keepAlive(ctx context.Context) {
 		open := slices.Collect(maps.Keys(s.open))
 		s.mu.Unlock()
 		for txns := range slices.Chunk(open, 10_000) {
-			go s.conn.Invoke(ctx, pb.LocksKeepAliveProcedure, &pb.KeepAliveRequest{Txns: txns}, new(pb.KeepAliveResponse)) // a transaction that has ended learns so from its next call
+			go s.renew(ctx, txns)
+		}
+	}
+}
+
+// renew only takes note of trust. A transaction that has ended learns so from its next call.
+func (s *singleRequests) renew(ctx context.Context, txns []string) {
+	var reply pb.KeepAliveResponse
+	sent := clock.Now()
+	if s.conn.Invoke(ctx, pb.LocksKeepAliveProcedure, &pb.KeepAliveRequest{Txns: txns}, &reply) != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, renewal := range reply.Renewals {
+		if t := s.open[txns[i]]; t != nil && renewal.Ended == "" && !renewal.InDoubt {
+			t.noteSuccess(sent, renewal.TrustMs)
 		}
 	}
 }
@@ -62,14 +78,16 @@ func (s *singleRequests) ask(ctx context.Context, t *publicTxn, command *pb.Comm
 		}
 		var reply pb.LockResponse
 		err := s.conn.Invoke(ctx, pb.LocksLockProcedure, r.Lock, &reply)
-		return &pb.Answer{Grants: []*pb.Grant{reply.GetGrant()}}, err
+		return &pb.Answer{Grants: []*pb.Grant{reply.GetGrant()}, TrustMs: reply.TrustMs}, err
 	case *pb.Command_LockAvailable:
 		r.LockAvailable.Txn = t.handle
 		var reply pb.LockAvailableResponse
 		err := s.conn.Invoke(ctx, pb.LocksLockAvailableProcedure, r.LockAvailable, &reply)
-		return &pb.Answer{Keys: reply.GetKeys()}, err
+		return &pb.Answer{Keys: reply.GetKeys(), TrustMs: reply.TrustMs}, err
 	case *pb.Command_Validate:
-		err = s.conn.Invoke(ctx, pb.LocksValidateProcedure, &pb.ValidateRequest{Txn: t.handle}, new(pb.ValidateResponse))
+		var reply pb.ValidateResponse
+		err := s.conn.Invoke(ctx, pb.LocksValidateProcedure, &pb.ValidateRequest{Txn: t.handle}, &reply)
+		return &pb.Answer{TrustMs: reply.TrustMs}, err
 	case *pb.Command_Release:
 		err = s.conn.Invoke(ctx, pb.LocksReleaseProcedure, &pb.ReleaseRequest{Txn: t.handle}, new(pb.ReleaseResponse))
 		s.mu.Lock()
@@ -88,6 +106,6 @@ func (s *singleRequests) begin(ctx context.Context, t *publicTxn) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t.handle, s.open[begun.Txn] = begun.Txn, struct{}{}
+	t.handle, s.open[begun.Txn] = begun.Txn, t
 	return nil
 }

@@ -23,6 +23,7 @@ type Result struct {
 
 	Conflicts     int64  `json:"conflicts"` // wrong answers to who holds a key
 	FirstConflict string `json:"first_conflict,omitempty"`
+	Lapsed        int64  `json:"lapsed,omitempty"` // grants of a key whose holder, a caller of the public API, had no trust left and never succeeded again
 	LocksNothing  bool   `json:"locks_nothing,omitempty"`
 	MaxEntries    int    `json:"max_entries"`
 
@@ -92,6 +93,7 @@ func (r *Result) Merge(o *Result) error {
 	r.Generators = append(r.Generators, o.Generators...)
 	r.Elapsed = max(r.Elapsed, o.Elapsed)
 	r.Conflicts, r.FirstConflict = r.Conflicts+o.Conflicts, cmp.Or(r.FirstConflict, o.FirstConflict)
+	r.Lapsed += o.Lapsed
 	if len(r.Server) == 0 {
 		r.Server, r.Stall = o.Server, o.Stall // both are the first generator's to measure
 	}

@@ -33,6 +33,8 @@ type publicStream struct {
 	beginning                 int            // first commands since the last mark
 	marks                     map[uint64]int // by the id of a command that only marks the place, how many came since the mark before
 	out                       map[uint64]chan *pb.Answer
+	open                      map[uint64]*publicTxn // by number, until its release is sent
+	renewals                  map[uint64]clock.Time // when each was sent, by its id
 	lastID, lastTxn, received uint64
 }
 
@@ -53,6 +55,7 @@ func openStream(ctx context.Context, conn *grpc.ClientConn, pile *admission.Cont
 	c := &publicStream{
 		due: notify.New(), admission: pile, window: make(chan struct{}, mostBeginning),
 		marks: map[uint64]int{}, out: map[uint64]chan *pb.Answer{},
+		open: map[uint64]*publicTxn{}, renewals: map[uint64]clock.Time{},
 	}
 	c.ctx, c.stop = context.WithCancelCause(ctx)
 	if c.rpc, err = conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, pb.LocksStreamProcedure); err != nil {
@@ -100,6 +103,9 @@ func (c *publicStream) call(ctx context.Context, t *publicTxn, command *pb.Comma
 		c.lastTxn++
 		c.beginning++
 		t.number, command.RetryOf, command.Begin = c.lastTxn, t.retryOf.number, t.beginning()
+		c.open[t.number] = t
+	} else if _, releases := command.Request.(*pb.Command_Release); releases {
+		delete(c.open, t.number)
 	}
 	command.Txn = t.number
 	id := c.queue(command)
@@ -139,7 +145,9 @@ func (c *publicStream) write() {
 		case <-c.ctx.Done():
 			return
 		case <-renew.C:
-			c.tell(&pb.Command{Request: &pb.Command_Renew{}})
+			c.mu.Lock()
+			c.renewals[c.queue(&pb.Command{Request: &pb.Command_Renew{}})] = clock.Now()
+			c.mu.Unlock()
 		case <-c.due:
 			runtime.Gosched() // the callers that were woken together are about to call again
 		}
@@ -181,6 +189,7 @@ func (c *publicStream) read() error {
 				<-c.window
 			}
 			delete(c.marks, answer.Id)
+			c.noteRenewal(answer)
 			if answered := c.out[answer.Id]; answered != nil {
 				delete(c.out, answer.Id)
 				answered <- answer
@@ -188,4 +197,14 @@ func (c *publicStream) read() error {
 		}
 		c.mu.Unlock()
 	}
+}
+
+// noteRenewal does nothing unless the answer is to a renewal. c.mu is held.
+func (c *publicStream) noteRenewal(answer *pb.Answer) {
+	for i, number := range answer.Renewed {
+		if t := c.open[number]; t != nil {
+			t.noteSuccess(c.renewals[answer.Id], answer.RenewedMs[i])
+		}
+	}
+	delete(c.renewals, answer.Id)
 }

@@ -2,8 +2,9 @@
 //
 // A lock is noted after its grant has arrived and forgotten before its release is sent, so two
 // conflicting notes at once mean that the service granted both. The one excuse is that either
-// transaction has been told that it lost its locks. There are no false alarms, and the check is
-// cheap enough to stay on; but it sees only this process, and misses overlaps shorter than a round trip.
+// transaction has been told that it lost its locks, or that the service never vouches for a [Remote] one at that time.
+// There are no false alarms, and the check is cheap enough to stay on;
+// but it sees only this process, and misses overlaps shorter than a round trip.
 //
 // It is a benchmark's guard against measuring a service that locks nothing, and no test of rowlock relies on it.
 // Package check is the judge of promises, but recording for it would slow the generator: see journal/one-checker.md.
@@ -17,6 +18,7 @@ import (
 	"sync/atomic"
 
 	"rowlock"
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/prefetch"
 	"rowlock/lab/workload"
@@ -36,8 +38,23 @@ type Checker struct {
 	ranges  atomic.Pointer[[]rangeNote] // copied on write: every grant reads it
 	writing sync.Mutex
 
-	violations atomic.Int64
-	first      atomic.Pointer[string]
+	judging    sync.Mutex
+	violations int64
+	first      string
+	undecided  []overlap // those of Remote transactions
+}
+
+// A Remote transaction can lose its locks before it is told, as a caller of the public API can once its trust has run out.
+type Remote interface {
+	// HeldThrough returns the latest instant for which the service has vouched for its locks, in advance or afterwards.
+	HeldThrough() clock.Time
+}
+
+// An overlap is two conflicting notes at one instant.
+type overlap struct {
+	granted, holder *txn
+	row
+	at clock.Time
 }
 
 type bucket struct {
@@ -76,11 +93,35 @@ func New() *Checker {
 }
 
 // Violations counts the conflicting grants seen so far, and describes the first.
+// Call it once the transactions have ended, since a late reply can still vouch for a Remote one.
 func (c *Checker) Violations() (int64, string) {
-	if first := c.first.Load(); first != nil {
-		return c.violations.Load(), *first
+	c.judging.Lock()
+	defer c.judging.Unlock()
+	c.undecided = slices.DeleteFunc(c.undecided, c.convict)
+	return c.violations, c.first
+}
+
+// Lapsed counts the overlaps that Violations has excused, because the service never vouched for one of the two holders.
+func (c *Checker) Lapsed() int64 {
+	c.judging.Lock()
+	defer c.judging.Unlock()
+	return int64(len(c.undecided))
+}
+
+// convict counts o as a violation if both transactions are known to have held their locks then, and reports whether they are.
+func (c *Checker) convict(o overlap) bool {
+	if !o.granted.heldAt(o.at) || !o.holder.heldAt(o.at) {
+		return false
 	}
-	return 0, ""
+	if c.violations++; c.violations == 1 {
+		c.first = fmt.Sprintf("a %s was granted key %v of table %v while a %s held it", o.granted.class, o.key, o.table, o.holder.class)
+	}
+	return true
+}
+
+func (t *txn) heldAt(at clock.Time) bool {
+	remote, isRemote := t.Txn.(Remote)
+	return !isRemote || remote.HeldThrough() >= at
 }
 
 // Wrap returns a client that shows c all that inner is granted.
@@ -278,11 +319,14 @@ func (t *txn) forgetRows(which func(row) bool) {
 }
 
 func (t *txn) conflict(holder *txn, r row) {
+	at := clock.Now()
 	if holder == t || holder.Err() != nil || t.Err() != nil {
 		return
 	}
-	if t.checker.violations.Add(1) == 1 {
-		text := fmt.Sprintf("a %s was granted key %v of table %v while a %s held it", t.class, r.key, r.table, holder.class)
-		t.checker.first.Store(&text)
+	c, o := t.checker, overlap{t, holder, r, at}
+	c.judging.Lock()
+	defer c.judging.Unlock()
+	if !c.convict(o) {
+		c.undecided = append(c.undecided, o)
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
+	"rowlock/internal/clock"
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/workload"
 )
@@ -70,6 +72,41 @@ func TestWhatCountsAsAViolation(t *testing.T) {
 		}
 		if n, first := checker.Violations(); n > 0 != c.violated {
 			t.Errorf("%s: %d violations %s", name, n, first)
+		}
+	}
+}
+
+type remotePushover struct {
+	pushover
+	heldThrough clock.Time
+}
+
+func (*remotePushover) Begin(workload.Options) workload.Txn { return &remotePushover{} }
+func (p *remotePushover) HeldThrough() clock.Time           { return p.heldThrough }
+
+func TestAnOverlapOfRemoteHoldersCountsIfBothAreVouchedFor(t *testing.T) {
+	const past, future = -time.Hour, time.Hour
+	for name, c := range map[string]struct {
+		atFirst, atLast [2]time.Duration // for how long each is vouched for
+		violations      int64
+	}{
+		"both trust":              {[2]time.Duration{future, future}, [2]time.Duration{future, future}, 1},
+		"the first has lapsed":    {[2]time.Duration{past, future}, [2]time.Duration{past, future}, 0},
+		"the grant came too late": {[2]time.Duration{future, past}, [2]time.Duration{future, past}, 0},
+		"both succeed afterwards": {[2]time.Duration{past, past}, [2]time.Duration{future, future}, 1},
+	} {
+		checker, txns := New(), [2]*remotePushover{}
+		for i := range txns {
+			wrapped := checker.Wrap(&remotePushover{}).Begin(workload.Options{})
+			txns[i] = wrapped.(*txn).Txn.(*remotePushover)
+			txns[i].heldThrough = clock.Now().Add(c.atFirst[i])
+			_, _ = wrapped.Lock(t.Context(), 1, keyspace.Exclusive, []keyspace.Key{keyspace.Int(5)})
+		}
+		for i := range txns {
+			txns[i].heldThrough = clock.Now().Add(c.atLast[i])
+		}
+		if n, _ := checker.Violations(); n != c.violations || checker.Lapsed() != 1-n {
+			t.Errorf("%s: %d violations, and %d overlaps are excused", name, n, checker.Lapsed())
 		}
 	}
 }
