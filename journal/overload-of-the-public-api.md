@@ -59,7 +59,18 @@ In 7 of the 18 runs on the quiet machine the p99 was back within a second. In th
 - **200 streams have their credit before the surge begins,** and get it again whenever their process stalls, since nothing is late then. Each time, the node needs two or three seconds to work that off. The cure is a window that the node states, which the libraries would have to learn.
 - **With `--insist` on a stream, the node sees no refusal at all.** The caller's own process refuses and retries, which starves the goroutines that carry its stream. The node's core was then up to a tenth idle.
 
-## One report that is not explained
+## A false report of broken exclusion
 
 One run with `--insist` and 200 streams, before the line of marks, printed "exclusion was broken" 3,345 times. It also had 22,123 aborts, many of them for leases that had run out.
-The benchmark's caller does not follow `trust_ms`, so it counts a conflict whenever a lost lock goes to another. That is the likely cause, but it was not shown. It did not come again.
+The benchmark's caller did not follow `trust_ms`, so it counted a conflict whenever a lost lock went to another. That run did not come again, but its signs can be made at will, by stopping the generator for 2 s.
+
+The check now notes how far the node has vouched for each transaction: by the trust of a grant or a renewal, or by any later success. An overlap counts if both holders are vouched for at that instant, and is judged at the end of the run.
+Trust alone would be laxer than the contract, since in an overload most replies come after their trust has run out.
+
+| `hot --hold 2ms --clients 8 --callers 400`, stopped for 2 s | conflicts on streams | by single requests |
+| --- | --- | --- |
+| the former check | 1 | 3 |
+| the new check | 0, and 4 overlaps after a lapse | 0, and 24 |
+| the new check, and a node that promises 3 s too much | 5 | 22 |
+
+About 400 transactions lost their leases in each run. So expired leases alone give the report, and the new check still catches a lock that goes while it is trusted. Whether all 3,345 were of that kind cannot be known now.

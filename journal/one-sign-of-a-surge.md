@@ -1,0 +1,54 @@
+# A surge is more coming than is served
+
+- **Problem.** [The room](jams.md) shrank on any of three signs: many refusals, a growing pile, or a trial that had filled. Refusals both caused the small room and followed from it. So [a pile was refused while it was worked off](bugs/a-rolling-restart-at-full-load-refuses-calls.md), and [workers that back off kept a surge going](bugs/workers-that-back-off-keep-a-surge-going.md).
+- **Options.** One fixed room; the newest first; a room that each refusal cuts; one sign, with a longer or a cleverer trial.
+- **Choice.** One sign: the pile's growth plus the refusals, which is what came less what was served. In a surge each refusal takes a place from the room.
+- **Deciding number.** At half the peak after an overflow, 0 to 177 of 20,000 are refused, where 4,000 were.
+- **Status.** It stands. **The aim of a package under 428 lines is missed:** it has 513, and had 520. Slow clients' workers who wait over a quarter of a second are still refused.
+
+*The code of what lost.* Each variant was a line or two of `room.go`, and is described below. The first three options were judged on paper. All runs were model-run.
+
+## The rule
+
+Every 0.2 s the client asks whether more came than were served. A count goes up if so, and down if not. At six it is a surge. That ends once the pile would go by itself within a second.
+The room is then the pile as it stood, less the refusals since, and at least 0.1 s of work. If more come than are served, the refusals outrun the pile, and it is worked off at full speed. If fewer come, the pile falls first, and nobody is refused.
+
+An overflow alone no longer cuts the room. So a client that resumes after a stall refuses what does not fit, and then nobody.
+The pause for callers who spin lost its state too. It goes by the refusals of the present period, and by whether anyone pauses already.
+
+## Options
+
+- **One room of 0.5 s** needs no surge at all. But at 70% of the capacity it takes 1.3 s to get under 100 ms after every surge, and a slow client still needs a larger room for bursts.
+- **The newest first** makes a pile harmless to newcomers, and starves a fixed pool of callers.
+- **Only counts,** with no periods, cannot serve a burst and yet stop a slow client's pile. Sixteen clients that each fill a room of 10,000 have over 6 s of work.
+
+A pool that retries cannot be told from new callers while it is refused. Only letting it in shows that its pile levels off. These are trials in the package's own model, with 9,000 workers.
+
+| every 3 s the usual room is tried | pools that recover | the largest pile of a true surge |
+| --- | --- | --- |
+| for one period, unless growth falls to a third (before) | a backoff of up to 70 ms | 0.1 s of work, and one period's excess |
+| until the pile is 0.6 s of work | in theory any of up to 0.6 s of work | 0.6 s at 50,000 a second, and 1.1 to 1.5 s at 1,000 |
+| until growth no longer falls to three quarters (**kept**) | up to 250 ms, at 2,000 to 50,000 a second; any tried at 30,000 or more | as before |
+
+At 10,000 a second, backoffs of 333 and 500 ms still stay refused. Their pool is a second of work.
+
+## Wrong guesses
+
+- *That five periods are a second.* A burst that begins at the end of one touches six, so rule 11.8 could be broken after 0.8 s.
+- *That only the last period's refusals show a recent surge.* A trial has none, so a surge that seemed to level off had to reach 0.6 s of work again. With callers that retry at once, one run then took 2.5 s to get well. The refusals now fade by half in each period.
+- *That each caller who ends its pause should wake the next,* so that none sleeps for 8 s after the surge. The sleepers then refilled the room: two runs were well after 3 to over 4 s, against 2.5 s. The machine was overloaded, so that is weak evidence.
+- *That one sign would make the package much smaller.* The room is a fifth of it. What b8a2a260 lacked is the window's rule, the pauses, the return from a backlog and the reports for operators, about 110 lines. Each has a measured gain, so none was removed.
+
+## What it costs
+
+A pile that is not refused lasts longer. In the simulated world, 4 and 16 clients met surges of 1.5, 2 and 3 times the peak, which lasted for eight times from 1 to 7.4 s.
+
+| | of 48, not well 2 s afterwards | of those, surges of 1 s |
+| --- | --- | --- |
+| before | 2 | 1 |
+| any calm period ends a surge | not run: it failed `TestASurgeCommitsNearlyThePeakAndEndsWithItsCause` | |
+| only a pile that would go within a second does | 9 | 5 |
+| and the falling room counts all shards' calls in full (**kept**) | 7 | 5 |
+
+A surge of a second is a burst by rule 11.8, and is now served in full. The other two are sixteen clients at three times the peak, for 1.6 and 2.2 s.
+So the two aims conflict, and after a longer overload the 2 s come first: a pile that would take over a second to go is still cut by refusals.
