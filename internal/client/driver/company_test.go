@@ -41,10 +41,10 @@ func TestCallsBeginOnceTheirCompanyHasRunOrTheyAreMany(t *testing.T) {
 }
 
 func TestAWriteWaitsForCompanyUntilItsRequestsAreManyOrOld(t *testing.T) {
-	for name, end := range map[string]func(*Driver, *conn, clock.Time) bool{
-		"many": func(d *Driver, c *conn, now clock.Time) bool { return d.queue(c, false, now) },
-		"old":  func(d *Driver, _ *conn, now clock.Time) bool { return d.writesAt(now.Add(longestRideWait)) == 1 },
-		"all have run": func(d *Driver, _ *conn, now clock.Time) bool {
+	for name, end := range map[string]func(*Driver, *pipe, clock.Time) bool{
+		"many": func(d *Driver, c *pipe, now clock.Time) bool { return d.queue(c, false, now) },
+		"old":  func(d *Driver, _ *pipe, now clock.Time) bool { return d.writesAt(now.Add(longestRideWait)) == 1 },
+		"all have run": func(d *Driver, _ *pipe, now clock.Time) bool {
 			d.waking.Store(0)
 			return d.writesAt(now) == 1
 		},

@@ -14,84 +14,119 @@ import (
 // Transactions that were granted together end about together. At a node that is full of packets, their releases wait so long for one another.
 const linger = time.Millisecond
 
-// A conn is a holder.Conn on a real connection.
-type conn struct {
+// A pipe is a real connection. One to an owner carries one conn, and one to a relay carries a conn for each of several owners.
+type pipe struct {
 	driver  *Driver
 	stream  *transport.Conn
-	addr    string // its node's
-	relayed bool   // so the stream ends at another
-	link    *holder.Link
 	closing atomic.Bool
 	paced   atomic.Bool // its node is full of packets
+	ride    ride        // belongs to whoever has the holder
+}
 
-	// These belong to whoever has the holder. See sound.
+// A conn is a holder.Conn. It belongs to whoever has the holder.
+type conn struct {
+	*pipe
+	addr  string // its node's
+	link  *holder.Link
+	relay *relay // nil unless the pipe ends at one
+
+	number uint64 // at its relay
+
+	// See sound.
 	echo      clock.Time    // when the latest request left that the node has heard
 	asked     clock.Time    // when a request left that it has yet to answer, if that is after echo
 	roundTrip time.Duration // the shortest yet
 	losses    int64
 	lossesAt  clock.Time
-	ride      ride
 }
 
 func (c *conn) Send(r *wire.Request) {
 	if c.asked <= c.echo {
 		c.asked = clock.Time(r.Sent)
 	}
-	c.driver.riders.board(c, c.stream.Queue(r), clock.Time(r.Sent))
+	if c.relay != nil {
+		c.relay.send(c, r)
+	} else {
+		c.queue(r, clock.Time(r.Sent))
+	}
 }
 
 func (c *conn) Close() {
-	c.closing.Store(true)
-	c.driver.riders.schedule(c, clock.Now())
+	if c.relay != nil {
+		c.relay.hangUp(c)
+	} else {
+		c.close()
+	}
 }
 
-func (c *conn) flush() {
+func (p *pipe) queue(m transport.Message, now clock.Time) {
+	p.driver.riders.board(p, p.stream.Queue(m), now)
+}
+
+func (p *pipe) close() {
+	p.closing.Store(true)
+	p.driver.riders.schedule(p, clock.Now())
+}
+
+func (p *pipe) flush() {
 	switch {
-	case c.closing.Load():
-		c.stream.Close()
-	case c.paced.Load():
-		time.AfterFunc(linger, c.stream.Flush)
+	case p.closing.Load():
+		p.stream.Close()
+	case p.paced.Load():
+		time.AfterFunc(linger, p.stream.Flush)
 	default:
-		c.stream.Flush()
+		p.stream.Flush()
 	}
 }
 
 // read returns when the connection has ended.
-func (c *conn) read() (err error) {
-	if d := c.driver; d.readers != nil {
-		err = d.readers.Join(c.stream, c.receive)
+func (p *pipe) read(receive transport.Handler) (err error) {
+	if d := p.driver; d.readers != nil {
+		err = d.readers.Join(p.stream, receive)
 	} else {
-		err = c.stream.InSteps(d.receive, c.receive)
+		err = p.stream.InSteps(d.receive, receive)
 	}
 	return fmt.Errorf("the connection broke: %w", err)
 }
 
-// receive is a transport.Handler. It takes one message, and those that arrived with it.
+// receive is the transport.Handler of a conn that has its pipe to itself. It takes one message, and those that arrived with it.
 func (c *conn) receive(message []byte, now clock.Time) error {
-	d, reply := c.driver, &c.driver.reply
-	first, handedOver := c.echo == 0, false
+	d, first, handedOver := c.driver, c.echo == 0, false
 	for more := true; more; message, more = c.stream.Next() {
-		if err := reply.Decode(message); err != nil {
-			return fmt.Errorf("malformed reply: %w", err)
+		if err := c.take(message, now); err != nil {
+			return err
 		}
-		if echo := clock.Time(reply.Echo); echo > c.echo {
-			if took := now.Sub(echo); c.echo == 0 || took < c.roundTrip {
-				c.roundTrip = took
-			}
-			c.echo = echo
-		}
-		handedOver = handedOver || reply.WaitedNs > 0 && reply.Status == wire.Status_OK && reply.Blocker == nil
-		if d.holder.Receive(c.link, c, reply, now); reply.Kind == wire.Kind_RELAY {
-			d.follow(c, reply, now)
-		}
+		handedOver = handedOver || endsAWait(&d.reply)
 	}
 	if handedOver && d.readers != nil {
 		d.readers.NoteHandOver()
 	}
 	c.noteLosses(now)
-	c.paced.Store(reply.PaceNs > 0)
+	c.paced.Store(d.reply.PaceNs > 0)
 	if first {
 		d.answer.Send()
+	}
+	return nil
+}
+
+func endsAWait(r *wire.Reply) bool {
+	return r.WaitedNs > 0 && r.Status == wire.Status_OK && r.Blocker == nil
+}
+
+// take handles one reply, and leaves it in Driver.reply.
+func (c *conn) take(message []byte, now clock.Time) error {
+	d, reply := c.driver, &c.driver.reply
+	if err := reply.Decode(message); err != nil {
+		return fmt.Errorf("malformed reply: %w", err)
+	}
+	if echo := clock.Time(reply.Echo); echo > c.echo {
+		if took := now.Sub(echo); c.echo == 0 || took < c.roundTrip {
+			c.roundTrip = took
+		}
+		c.echo = echo
+	}
+	if d.holder.Receive(c.link, c, reply, now); reply.Kind == wire.Kind_RELAY {
+		d.follow(c, reply, now)
 	}
 	return nil
 }

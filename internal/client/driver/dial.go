@@ -108,7 +108,7 @@ func (a *attempts) maySave(addr string, lease time.Duration, now clock.Time) boo
 	if c == nil || c.echo == 0 || c.closing.Load() {
 		return true
 	}
-	if path, known := c.stream.Path(); known && !c.relayed {
+	if path, known := c.stream.Path(); known && c.relay == nil {
 		return !c.sound(path) || a.mayHelp(addr, c, now)
 	}
 	// A shorter lease would be over before the longest break.
@@ -174,42 +174,46 @@ func (c *conn) noteLosses(now clock.Time) {
 // connect makes one attempt, and if the holder wants the connection, reads it until it ends.
 func (d *Driver) connect(own *attempt) {
 	defer d.answer.Send()
-	addr, began := own.addr, time.Now()
+	addr, began := own.addr, clock.Now()
 	stream, err := d.attempt(own)
 	if d.config.TLS != nil {
 		handshakes.remove(addr)
 	}
-	if err == nil {
-		c := &conn{driver: d, stream: stream, addr: addr}
-		d.use(c, began, func(h *holder.Holder, now clock.Time) *holder.Link {
-			return h.Connected(addr, c, time.Since(began), now)
-		})
-	} else if err != errNeedless {
-		d.withUrgency(func(h *holder.Holder, _ clock.Time) { h.DialFailed(addr, err) })
+	if err != nil {
+		if err != errNeedless {
+			d.withUrgency(func(h *holder.Holder, _ clock.Time) { h.DialFailed(addr, err) })
+		}
+		return
 	}
-}
-
-// use offers c to the holder, and if that wants it, reads it until it ends.
-func (d *Driver) use(c *conn, began time.Time, offer func(*holder.Holder, clock.Time) *holder.Link) {
+	c := &conn{pipe: &pipe{driver: d, stream: stream}, addr: addr}
 	d.withUrgency(func(h *holder.Holder, now clock.Time) {
 		if d.ctx.Err() == nil {
-			c.link = offer(h, now)
+			c.link = h.Connected(addr, c, now.Sub(began), now)
 		}
 	})
 	if c.link == nil {
-		c.stream.Close()
+		stream.Close()
 		return
 	}
-	trial := min(patiencePerHandshake*time.Since(began), handshakeTimeout)
-	d.attempts.with(c.addr, func(t *target) { t.latest, t.open, t.trialEnd = c, t.open+1, clock.Now().Add(trial) })
-	err := c.read()
-	d.attempts.with(c.addr, func(t *target) {
-		t.open--
-		if t.latest == c {
+	d.attempts.noteInUse(c, began)
+	err = c.read(c.receive)
+	d.attempts.noteEnded(c)
+	d.withUrgency(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
+}
+
+// noteInUse is for a conn that the holder has taken, and whose making began at that time. noteEnded must follow.
+func (a *attempts) noteInUse(c *conn, began clock.Time) {
+	now := clock.Now()
+	trial := min(patiencePerHandshake*now.Sub(began), handshakeTimeout)
+	a.with(c.addr, func(t *target) { t.latest, t.open, t.trialEnd = c, t.open+1, now.Add(trial) })
+}
+
+func (a *attempts) noteEnded(c *conn) {
+	a.with(c.addr, func(t *target) {
+		if t.open--; t.latest == c {
 			t.latest = nil
 		}
 	})
-	d.withUrgency(func(h *holder.Holder, now clock.Time) { h.Disconnected(c.link, c, err, now) })
 }
 
 // begin returns a new attempt, which counts as under way until it has been made.

@@ -1,6 +1,9 @@
 package driver
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"rowlock/internal/clock"
@@ -27,16 +30,159 @@ func (d *Driver) follow(old *conn, invitation *wire.Reply, now clock.Time) {
 			t.relayPause = firstRelayPause
 		}
 	})
-	if relay, ticket := invitation.Text, invitation.Ticket; due && d.ctx.Err() == nil {
-		d.running.Go(func() { d.connectThrough(relay, ticket, old) })
+	if due && d.ctx.Err() == nil {
+		d.relayAt(invitation.Text, old).request(old, invitation.Ticket, now)
 	}
 }
 
-// connectThrough is connect for a link that is to replace old.
-func (d *Driver) connectThrough(relay string, ticket uint64, old *conn) {
-	began := time.Now()
-	if stream, err := d.open(d.ctx, relay, func() {}); err == nil {
-		c := &conn{driver: d, stream: stream, addr: old.addr, relayed: true}
-		d.use(c, began, func(h *holder.Holder, now clock.Time) *holder.Link { return h.Relayed(old.link, old, c, ticket, now) })
+// A relay is a driver's one connection to a node that relays for owners. The requests of a step to all those owners share a packet.
+// It belongs to whoever has the holder, and lasts for as long as it has a link.
+type relay struct {
+	pipe  // its stream is nil while it is being dialled
+	addr  string
+	links []relayed // at most two for each owner, so a list will do
+	last  uint64    // of their numbers
+	frame wire.Relayed
+}
+
+// A relayed is a conn through a relay. The holder gets it only once the relay has opened it, so a relay that is dead takes no link with it.
+type relayed struct {
+	*conn
+	replaces *conn // nil once the holder has it
+	ticket   uint64
+	invited  clock.Time
+}
+
+// relayAt returns the relay at addr. It dials one that is new, or that has yet to open the last link that was to replace old.
+func (d *Driver) relayAt(addr string, old *conn) *relay {
+	r := d.relays[addr]
+	if r != nil && r.stream != nil && slices.ContainsFunc(r.links, func(l relayed) bool { return l.replaces != nil && l.addr == old.addr }) {
+		r.giveUp()
+	}
+	if r = d.relays[addr]; r == nil {
+		r = &relay{pipe: pipe{driver: d}, addr: addr}
+		d.relays[addr] = r
+		d.running.Go(r.run)
+	}
+	return r
+}
+
+// request asks for a link that is to replace old.
+func (r *relay) request(old *conn, ticket uint64, now clock.Time) {
+	r.last++
+	r.links = slices.DeleteFunc(r.links, func(l relayed) bool { return r.stream == nil && l.addr == old.addr })
+	r.links = append(r.links, relayed{&conn{pipe: &r.pipe, addr: old.addr, relay: r, number: r.last}, old, ticket, now})
+	if r.stream != nil {
+		r.queue(&wire.Relayed{Link: r.last, Ticket: ticket}, now)
+	}
+}
+
+// run makes the connection, and reads it until it ends.
+func (r *relay) run() {
+	d := r.driver
+	stream, err := d.open(d.ctx, r.addr, func() {})
+	if err == nil {
+		stream.RaiseLimit(wire.Envelope)
+		d.withUrgency(func(_ *holder.Holder, now clock.Time) {
+			if r.stream = stream; r.closing.Load() {
+				r.close()
+				return
+			}
+			r.queue(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: d.token[:], Ticket: r.links[0].ticket}}, now)
+			for _, l := range r.links {
+				r.queue(&wire.Relayed{Link: l.number, Ticket: l.ticket}, now)
+			}
+		})
+		err = r.read(r.receive)
+	}
+	d.withUrgency(func(_ *holder.Holder, now clock.Time) {
+		for r.giveUp(); len(r.links) > 0; {
+			r.breakOff(r.links[0].conn, err, now)
+		}
+	})
+}
+
+// giveUp closes the connection. To each of its links that is an ordinary break.
+func (r *relay) giveUp() {
+	if r.driver.relays[r.addr] == r {
+		delete(r.driver.relays, r.addr)
+	}
+	if wasClosing := r.closing.Swap(true); !wasClosing && r.stream != nil {
+		r.close()
+	}
+}
+
+func (r *relay) send(c *conn, request *wire.Request) {
+	size := request.SizeVT()
+	r.frame.Link, r.frame.Message = c.number, slices.Grow(r.frame.Message[:0], size)[:size]
+	_, _ = request.MarshalToSizedBufferVT(r.frame.Message) // generated code fails only for a wrong size
+	r.queue(&r.frame, clock.Time(request.Sent))
+}
+
+func (r *relay) find(number uint64) int {
+	return slices.IndexFunc(r.links, func(l relayed) bool { return l.number == number })
+}
+
+// hangUp ends c, unless it has ended already.
+func (r *relay) hangUp(c *conn) {
+	i := r.find(c.number)
+	if i < 0 {
+		return
+	}
+	if r.links = slices.Delete(r.links, i, i+1); c.link != nil {
+		r.driver.attempts.noteEnded(c)
+	}
+	if len(r.links) == 0 {
+		r.giveUp()
+	} else if !r.closing.Load() {
+		r.queue(&wire.Relayed{Link: c.number, Closed: true}, clock.Now())
+	}
+}
+
+func (r *relay) breakOff(c *conn, why error, now clock.Time) {
+	if r.hangUp(c); c.link != nil {
+		r.driver.holder.Disconnected(c.link, c, why, now)
+	}
+}
+
+var errClosedByRelay = errors.New("the connection broke: its relay has closed it")
+
+// receive is a transport.Handler.
+func (r *relay) receive(message []byte, now clock.Time) error {
+	d, handedOver := r.driver, false
+	for more := true; more; message, more = r.stream.Next() {
+		var m wire.Relayed
+		if err := m.UnmarshalVTUnsafe(message); err != nil {
+			return fmt.Errorf("malformed reply: %w", err)
+		}
+		switch i := r.find(m.Link); {
+		case i < 0 || r.closing.Load():
+		case m.Closed:
+			r.breakOff(r.links[i].conn, errClosedByRelay, now)
+		case r.links[i].replaces != nil && m.Ticket != r.links[i].ticket:
+			return errors.New("the relay has refused the connection")
+		case r.links[i].replaces != nil:
+			r.changeOver(&r.links[i], now)
+		default:
+			if err := r.links[i].take(m.Message, now); err != nil {
+				return err
+			}
+			handedOver = handedOver || endsAWait(&d.reply)
+		}
+	}
+	if handedOver && d.readers != nil {
+		d.readers.NoteHandOver()
+	}
+	return nil
+}
+
+// changeOver offers the holder a link that the relay has opened.
+func (r *relay) changeOver(opened *relayed, now clock.Time) {
+	d, l := r.driver, *opened // the holder's hanging up can move the list
+	opened.replaces = nil
+	if l.link = d.holder.Relayed(l.replaces.link, l.replaces, l.conn, l.ticket, now); l.link == nil {
+		r.hangUp(l.conn)
+	} else {
+		d.attempts.noteInUse(l.conn, l.invited)
 	}
 }

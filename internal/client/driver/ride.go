@@ -24,7 +24,7 @@ const (
 // riders belong to whoever has the turn.
 type riders struct {
 	patience time.Duration // how long what the holder sends now may wait
-	conns    []*conn       // that have requests waiting
+	pipes    []*pipe       // that have requests waiting
 }
 
 // A ride is a connection's part in that.
@@ -67,11 +67,11 @@ func (d *Driver) endUnattended(c *Call) {
 	c.Free()
 }
 
-// board notes that c has queued a request, which may be its first since a write.
-func (r *riders) board(c *conn, first bool, now clock.Time) {
-	ride := &c.ride
+// board notes that p has queued a request, which may be its first since a write.
+func (r *riders) board(p *pipe, first bool, now clock.Time) {
+	ride := &p.ride
 	if first || ride.leaves != 0 { // or else a write is under way, and will take it along
-		r.schedule(c, now.Add(max(r.patience, longestRideWait)))
+		r.schedule(p, now.Add(max(r.patience, longestRideWait)))
 		ride.waiting++
 		ride.pressing = ride.pressing || max(ride.usualGap, now.Sub(ride.left)/4) >= 2*r.patience
 	}
@@ -81,19 +81,19 @@ func (r *riders) board(c *conn, first bool, now clock.Time) {
 	}
 }
 
-func (r *riders) schedule(c *conn, leaves clock.Time) {
-	if c.ride.leaves == 0 {
-		c.ride.leaves, r.conns = leaves, append(r.conns, c)
+func (r *riders) schedule(p *pipe, leaves clock.Time) {
+	if p.ride.leaves == 0 {
+		p.ride.leaves, r.pipes = leaves, append(r.pipes, p)
 	}
-	c.ride.leaves = min(c.ride.leaves, leaves)
+	p.ride.leaves = min(p.ride.leaves, leaves)
 }
 
 // depart ends each turn. It appends the connections that are to be written now.
-func (r *riders) depart(leaving []*conn, inCompany bool, now clock.Time) []*conn {
-	r.conns = slices.DeleteFunc(r.conns, func(c *conn) bool {
-		ride := &c.ride
+func (r *riders) depart(leaving []*pipe, inCompany bool, now clock.Time) []*pipe {
+	r.pipes = slices.DeleteFunc(r.pipes, func(p *pipe) bool {
+		ride := &p.ride
 		if ride.pressing && !inCompany || ride.waiting >= mostGathered || ride.leaves <= now {
-			ride.leaves, ride.waiting, ride.pressing, leaving = 0, 0, false, append(leaving, c)
+			ride.leaves, ride.waiting, ride.pressing, leaving = 0, 0, false, append(leaving, p)
 		}
 		return ride.leaves == 0
 	})
@@ -103,8 +103,8 @@ func (r *riders) depart(leaving []*conn, inCompany bool, now clock.Time) []*conn
 // nextDeparture returns how soon a turn must follow, for the requests that are still waiting.
 func (r *riders) nextDeparture(now clock.Time) time.Duration {
 	soonest := laterWithin
-	for _, c := range r.conns {
-		soonest = min(soonest, c.ride.leaves.Sub(now))
+	for _, p := range r.pipes {
+		soonest = min(soonest, p.ride.leaves.Sub(now))
 	}
 	return max(soonest, lastRide)
 }

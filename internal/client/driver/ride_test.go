@@ -14,16 +14,16 @@ import (
 )
 
 // withRequestsEvery returns a connection whose latest request has left just now.
-func withRequestsEvery(gap time.Duration) (d *Driver, c *conn, now clock.Time) {
+func withRequestsEvery(gap time.Duration) (d *Driver, c *pipe, now clock.Time) {
 	d, now = &Driver{holder: holder.New(holder.Config{}, nil)}, clock.Now()
-	c = &conn{driver: d, stream: new(transport.Conn)}
+	c = &pipe{driver: d, stream: new(transport.Conn)}
 	for at := now.Add(-100 * gap); at <= now; at = at.Add(gap) {
 		d.queue(c, true, at)
 	}
 	return d, c, now
 }
 
-func (d *Driver) queue(c *conn, first bool, now clock.Time) (write bool) {
+func (d *Driver) queue(c *pipe, first bool, now clock.Time) (write bool) {
 	d.riders.board(c, first, now)
 	return d.writesAt(now) > 0
 }
@@ -32,7 +32,7 @@ func (d *Driver) writesAt(now clock.Time) int {
 	return len(d.riders.depart(nil, d.waking.Load() > 0, now))
 }
 
-func (d *Driver) queueRelease(c *conn, first bool, now clock.Time) (write bool) {
+func (d *Driver) queueRelease(c *pipe, first bool, now clock.Time) (write bool) {
 	d.riders.patience = longestRideWait
 	defer func() { d.riders.patience = 0 }()
 	return d.queue(c, first, now)
@@ -94,7 +94,7 @@ func TestAWaitingReleaseLeavesAlthoughNothingElseHappens(t *testing.T) {
 	for range 3 {
 		d.With(func(*holder.Holder, clock.Time) {
 			d.riders.patience, c.ride.left, now = longestRideWait, clock.Now(), clock.Now()
-			c.Send(&wire.Request{Op: wire.Op_RELEASE, Sent: int64(now)})
+			c.queue(&wire.Request{Op: wire.Op_RELEASE}, now)
 			d.riders.patience = 0
 		})
 		if _, err := link.Read(); err != nil {

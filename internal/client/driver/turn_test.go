@@ -66,7 +66,7 @@ func TestATurnDoesNotYieldForEachConnectionThatItWrites(t *testing.T) {
 	d, fewest := &Driver{holder: holder.New(holder.Config{}, nil)}, int64(math.MaxInt64)
 	for range 10 { // the runtime may take the processor away too
 		for range conns {
-			d.riders.board(&conn{driver: d, stream: new(transport.Conn)}, true, clock.Now())
+			d.riders.board(&pipe{driver: d, stream: new(transport.Conn)}, true, clock.Now())
 		}
 		before := rounds.Load()
 		d.takeTurn()

@@ -81,6 +81,9 @@ func newConn(stream net.Conn, s *socket, limit int, version uint8) *Conn {
 // Version returns the version of the protocol that both ends have agreed on. Send nothing that came after it.
 func (c *Conn) Version() uint8 { return c.version }
 
+// RaiseLimit lets each message be longer by so many bytes. Only the reader may call it.
+func (c *Conn) RaiseLimit(by int) { c.limit += by }
+
 // Queue encodes m for the next Flush. It reports whether m is the first in line, and so needs one.
 func (c *Conn) Queue(m Message) (first bool) {
 	size := m.SizeVT()

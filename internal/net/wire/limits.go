@@ -13,6 +13,7 @@ const (
 	MaxKeyBytes = 16 << 10 // the packed keys of one request: 2,000 integers, or 3 of the longest
 	MaxRequest  = MaxKeyBytes + 1<<10
 	MaxReply    = 4 << 20 // the routes of 4,096 shards, with long host names
+	Envelope    = 32      // the most that a Relayed adds to either, between a client and its relay
 	MaxLabel    = 128     // it is sent with every call
 	TokenLen    = 16      // too many to guess
 )

@@ -35,5 +35,5 @@ func Choose(neighbours []Neighbour, load float64) (chosen []record.Owner) {
 	for ; standsOut && len(chosen) < mostTrunks && len(owners) > 0 && owners[0].Load < lightShare*load; owners = owners[1:] {
 		chosen = append(chosen, owners[0].Owner)
 	}
-	return chosen[:min(len(chosen), 3*mostTrunks)]
+	return chosen[:min(len(chosen), 2*mostTrunks)]
 }

@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	mostTrunks = 8
-	lookEvery  = 250 * time.Millisecond
-	leastRate  = 2 * mostTrunks * float64(time.Second/server.LongestBatch) // of requests: trunks would not halve the packets of fewer
+	trunksPerCore, mostTrunks = 8, 32
+
+	lookEvery = 250 * time.Millisecond
+	leastRate = 2 * trunksPerCore * float64(time.Second/server.LongestBatch) // of requests: trunks would not halve the packets of fewer
 
 	// An owner without trunks looks this often, since a crowd leaves a pile of all the calls that come meanwhile.
 	glanceEvery = lookEvery / 5
@@ -40,7 +41,7 @@ func (n *need) nextLook() time.Duration {
 	return glanceEvery
 }
 
-func (n *need) trunks(crowded bool, requests int64, now clock.Time) int {
+func (n *need) trunks(crowded bool, requests int64, now clock.Time) (perCore int) {
 	lasted := now.Sub(n.since)
 	switch rate := float64(requests-n.before) / lasted.Seconds(); {
 	case n.wanted && lasted < term:
@@ -50,7 +51,7 @@ func (n *need) trunks(crowded bool, requests int64, now clock.Time) int {
 		*n = need{crowded && rate >= leastRate, 0, now, requests}
 	}
 	if n.wanted {
-		return mostTrunks
+		return trunksPerCore
 	}
 	return 0
 }

@@ -20,14 +20,14 @@ func TestAnOwnerHasTrunksFromALastingCrowdUntilItsLoadIsLow(t *testing.T) {
 	}{
 		{"a load that it carries", time.Minute, false, 100 * many, 0},
 		{"a few late packets", time.Minute, true, leastRate / 2, 0},
-		{"a crowd", lookEvery, true, many, mostTrunks},
-		{"its pile", 10 * time.Second, false, 5 * many, mostTrunks},
-		{"the same load through relays", time.Hour, false, many, mostTrunks},
-		{"a gap in the load", 10 * time.Second, false, 0, mostTrunks},
-		{"its return", time.Minute, false, many, mostTrunks},
-		{"a little less load", time.Hour, false, many * 2 / 3, mostTrunks},
+		{"a crowd", lookEvery, true, many, trunksPerCore},
+		{"its pile", 10 * time.Second, false, 5 * many, trunksPerCore},
+		{"the same load through relays", time.Hour, false, many, trunksPerCore},
+		{"a gap in the load", 10 * time.Second, false, 0, trunksPerCore},
+		{"its return", time.Minute, false, many, trunksPerCore},
+		{"a little less load", time.Hour, false, many * 2 / 3, trunksPerCore},
 		{"far less", time.Minute, false, many / 4, 0},
-		{"another crowd", lookEvery, true, many, mostTrunks},
+		{"another crowd", lookEvery, true, many, trunksPerCore},
 		{"its end at once", time.Minute, false, 0, 0},
 	} {
 		var trunks int

@@ -39,6 +39,7 @@ type link struct {
 	conn    *transport.Conn
 	caller  *callers.Link
 	session *owner.Session
+	client  uint64 // its id
 	closing atomic.Bool
 	inTurn  atomic.Bool  // it will be flushed when that ends
 	heard   atomic.Int64 // the clock.Time of its last request
@@ -143,13 +144,14 @@ func (s *Server) Serve(caller *callers.Link) {
 	_ = l.request.Decode(caller.Hello) // read refuses what is malformed
 	l.session.Caller, l.session.Footprint = callerBehind(caller.Name, l.request.Hello), int64(caller.Footprint)
 	l.session.Unprivileged = certs.NamesClient(caller.Name)
+	l.client = wire.ClientID(l.request.Hello.GetToken())
 	l.heard.Store(int64(clock.Now()))
 	caller.WhenUnused(l.unused)
 	var err error = refusal("the node is stopping")
 	if s.join(l) {
 		defer s.leave(l)
 		if l.request.Hello.GetTicket() != 0 {
-			err = l.relay(l.request.Hello.Ticket)
+			err = s.relay.serve(l)
 		} else {
 			err = l.read()
 		}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -29,6 +28,7 @@ type Trunk struct {
 	conn   *transport.Conn
 	addr   string
 	ticket uint64
+	rank   uint64 // see choose
 	inTurn atomic.Bool
 	heard  atomic.Int64 // a clock.Time
 	count  atomic.Int64 // of its links
@@ -41,7 +41,7 @@ type Trunk struct {
 
 // NewTrunk is for a connection to the relay at addr, whose [Server.Relay] has the same ticket.
 func (s *Server) NewTrunk(conn *transport.Conn, addr string, ticket uint64) *Trunk {
-	t := &Trunk{server: s, conn: conn, addr: addr, ticket: ticket, links: map[uint64]*relayedLink{}}
+	t := &Trunk{server: s, conn: conn, addr: addr, ticket: ticket, rank: rankOf(addr), links: map[uint64]*relayedLink{}}
 	t.every.Store(int64(LongestBatch))
 	return t
 }
@@ -118,6 +118,7 @@ func (t *Trunk) handle(m *wire.Relayed, now clock.Time) bool {
 	switch {
 	case m.Link == 0:
 		t.every.Store((3*t.every.Load() + roundTripsPerBatch*(int64(now)-m.Sent)) / 4)
+		t.passOnStrays()
 		return false
 	case l == nil:
 		return false
@@ -125,6 +126,9 @@ func (t *Trunk) handle(m *wire.Relayed, now clock.Time) bool {
 		o.Disconnect(l.session)
 		delete(t.links, m.Link)
 		return false
+	}
+	if l.client == 0 {
+		l.client = wire.ClientID(t.request.Hello.GetToken())
 	}
 	l.session.NoteWait(queuedFor(t.conn.Waited(now), t.conn.Busy(now)))
 	o.Receive(l.session, &t.request, now)
@@ -142,6 +146,7 @@ func (t *Trunk) Flush() {
 type relayedLink struct {
 	trunk   *Trunk
 	from    string
+	client  uint64 // its id
 	session *owner.Session
 	frame   wire.Relayed // its space is used again
 }
@@ -188,35 +193,4 @@ func (s *Server) Requests() (n int64) {
 		n += s.timing[i].Load()
 	}
 	return n
-}
-
-// Invite asks the clients that are at work on links of their own to move to these trunks.
-// None gets over a quarter of all, or its relay would be nearly as full as the owner was.
-func (s *Server) Invite(trunks []*Trunk) {
-	direct, loads := s.linksHeardSince(clock.Now().Add(-wire.LongAfter)), map[*Trunk]int{}
-	all := len(direct)
-	for _, t := range trunks {
-		loads[t] = t.Links()
-		all += loads[t]
-	}
-	for i := 0; i < len(direct) && len(trunks) > 0; i++ {
-		t := slices.MinFunc(trunks, func(a, b *Trunk) int { return cmp.Compare(loads[a], loads[b]) })
-		if 4*loads[t] >= all {
-			break
-		}
-		loads[t]++
-		s.owner.Invite(direct[i].session, t.addr, t.ticket)
-	}
-	s.unwritten.write()
-}
-
-func (s *Server) linksHeardSince(since clock.Time) (links []*link) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for l := range s.links {
-		if l.session != nil && l.session.Open() && clock.Time(l.heard.Load()) > since {
-			links = append(links, l)
-		}
-	}
-	return links
 }
