@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -42,17 +43,46 @@ func Rowlock(binary string) Starter {
 			}
 		}
 		sys.Connect = sys.Cluster.dial(sys.Cluster.network, c.clientOptions()...)
-		if c.SingleRequests {
-			sys.Connect = dialPublic(seeds, c.Certs, c.Insist, sendSingleRequests)
-		} else if c.PublicAPI {
-			sys.Connect = dialPublic(seeds, c.Certs, c.Insist, openStreams())
-		}
-		if err := survey(ctx, c, seeds, sys); err != nil {
+		if err := cmp.Or(usePublicAPI(ctx, c, sys), survey(ctx, c, seeds, sys)); err != nil {
 			sys.Stop()
 			return nil, err
 		}
 		return sys, nil
 	}
+}
+
+// usePublicAPI has the clients call through the public API, if c says so.
+func usePublicAPI(ctx context.Context, c Config, sys *System) error {
+	if !c.PublicAPI && !c.SingleRequests {
+		return nil
+	}
+	admin, err := api.NewClient(c.Certs)
+	if err != nil {
+		return err
+	}
+	status, err := admin.Quorum(ctx, sys.Addrs[c.Generator%len(sys.Addrs)])
+	if err != nil {
+		return err
+	}
+	open := openStreams()
+	if c.SingleRequests {
+		open = sendSingleRequests
+	}
+	sys.Connect = dialPublic(gateways(status.Nodes, c.Generator*c.Clients), c.Certs, c.Insist, open)
+	return nil
+}
+
+// gateways returns the addresses that a generator's clients take in turn, after so many clients of other generators.
+// They are those of all nodes but the coordinators that own nothing, which are often small.
+func gateways(nodes []api.NodeStatus, earlier int) (addrs []string) {
+	for _, n := range nodes {
+		if !n.Coordinator || n.Capacity > 0 {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	slices.Sort(addrs)
+	first := earlier % max(len(addrs), 1)
+	return slices.Concat(addrs[first:], addrs[:first])
 }
 
 func (c Config) nodeEnv() []string {
