@@ -54,6 +54,7 @@ func init() {
 	// Turn them on after a change to sharded tables, or to yields and retries (journal/checking-histories.md).
 	f.BoolVar(&cfg.Sharded, "sharded", false, "add traffic on sharded tables")
 	f.BoolVar(&cfg.Varied, "varied", true, "draw the leases, TLS and the other options of clients and transactions; false leaves the defaults")
+	f.BoolVar(&cfg.Crowd, "crowd", false, "add so many thin clients that two owners take relays (default: the seed's choice)")
 	f.BoolVar(&cfg.Retry, "run", false, runUsage)
 	f.IntVar(&cfg.Budget, "budget", keyspace.LeastBudget, "the cluster's budget")
 	cmd.AddCommand(recordCommand(), clockCommand(), faultCommand(), auditCommand(), floodCommand(), failoverCommand(), rollingCommand(), zoneCommand(), stopwatchCommand())

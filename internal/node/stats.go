@@ -35,7 +35,7 @@ func (n *node) getStats(r *http.Request) (api.Stats, error) {
 func (n *node) stats() api.Stats {
 	s := api.Stats{Node: n.self.Name, Version: n.cfg.Version, Protocol: wire.Spoken.String(),
 		Coordinator: n.supervisor.Votes(), Leader: n.supervisor.Leads(), Shards: []api.ShardStats{}, Jams: []api.Jam{},
-		LockMemory: n.cfg.LockMemory, LiveHeap: gctune.LiveHeap(), Goroutines: runtime.NumGoroutine()}
+		LockMemory: n.cfg.LockMemory, LiveHeap: gctune.LiveHeap(), Goroutines: runtime.NumGoroutine(), RelayedLinks: n.relayedLinks.Load()}
 	moves, longest := n.moves.Read()
 	s.Moves, s.LongestFreezeMs = moves, longest.Seconds()*1000
 	if service := n.service(); service != nil {

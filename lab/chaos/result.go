@@ -22,6 +22,8 @@ type Result struct {
 	Failed    map[string]int // bystanders, by error
 	Settled   int
 
+	RelayedLinks int64 // the most at any time
+
 	Recoveries int // how often a process of the database has found the cluster closed, or has closed it
 
 	Before, After []api.Stats      // of each node, idle
@@ -82,6 +84,9 @@ func (r *Result) String() string {
 	failed, byError := summarize(r.Failed)
 	fmt.Fprintf(&b, "\n%d settlements and %d short transactions committed; %d (%.1f%%) failed\n%s",
 		r.Settled, r.Committed, failed, 100*float64(failed)/float64(max(r.Committed+failed, 1)), byError)
+	if r.RelayedLinks > 0 {
+		fmt.Fprintf(&b, "\nup to %d links went through relays\n", r.RelayedLinks)
+	}
 	if r.Recoveries > 0 {
 		fmt.Fprintf(&b, "\nthe database has run its recovery in a closed cluster %d times\n", r.Recoveries)
 	}

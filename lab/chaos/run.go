@@ -38,6 +38,7 @@ type Config struct {
 	Sharded                        bool // adds traffic on sharded tables
 	Retry                          bool // as in traffic.Client
 	Varied                         bool // the seed also draws each client's lease and dialer, and whether there is TLS; see also traffic.Client.Varied
+	Crowd                          bool // adds so many thin clients that two owners take relays; the seed may also draw that if Varied
 
 	Lease time.Duration // the cluster's at first; 0 for the default, or for the seed's choice if Varied
 
@@ -109,7 +110,11 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 	}
 	r.network = proxy.New(r.hosts)
 	defer r.network.Close()
-	return r.conduct(local.Config{TLS: secure, Front: r.front}, share.Settings(), checkLive, func() error { return r.drive(steps) })
+	setup := local.Config{TLS: secure, Front: r.front}
+	if r.hasCrowd() {
+		allowRelays(&setup)
+	}
+	return r.conduct(setup, share.Settings(), checkLive, func() error { return r.drive(steps) })
 }
 
 func newRun(ctx context.Context, cfg Config) *run {
@@ -211,6 +216,14 @@ func (r *run) drive(steps []step) error {
 		}
 	}
 	r.result.Before = r.survey(r.admin.StatsAfterGC)
+	disperse := func() {}
+	if r.hasCrowd() {
+		var err error
+		if disperse, err = r.startCrowd(); err != nil {
+			return err
+		}
+		defer disperse()
+	}
 	stop, err := r.startClients(steps[len(steps)-1].at + calm)
 	if err != nil {
 		return err
@@ -226,6 +239,7 @@ func (r *run) drive(steps []step) error {
 	if err := r.awaitClients(); err != nil {
 		return err
 	}
+	disperse()
 	r.checkRecovery()
 	return nil
 }

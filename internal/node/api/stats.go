@@ -29,6 +29,8 @@ type Stats struct {
 	Clients    int   `json:"clients"`
 	Jams       []Jam `json:"jams"` // the longest, up to MaxJams
 
+	RelayedLinks int64 `json:"relayed_links,omitempty"` // of its clients, those that come through relays
+
 	// In the last 2 s, a client has told this node that it refuses new transactions as overload; or that they wait behind a pile of calls.
 	ClientsRefusing bool `json:"clients_refusing,omitempty"`
 	ClientsBehind   bool `json:"clients_behind,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -24,22 +25,22 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-const clients, spares = 8, 4
+const clients, owners, spares = 8, 2, 4
 
-// A rig is a crowded owner with its spare nodes. Client i holds key i, and waits in another transaction for the next client's.
+// A rig is two crowded owners with their spare nodes. Client i holds key i, and waits in another transaction for the next client's.
 type rig struct {
 	*testing.T
-	owner   *server.Server
-	addr    string
-	links   atomic.Int64
+	addrs   []string // the owners'
+	links   [owners]atomic.Int64
 	mayDial atomic.Bool
 	paused  sync.RWMutex // while it is locked, the relays hear nothing from the owner
 	trunks  sync.Map     // of net.Conn
 	clients []*rowlock.Client
 	holders []*rowlock.Txn
 	granted chan error
-	direct  atomic.Int64 // the clients' dials to the owner
+	direct  atomic.Int64 // the clients' dials to the owners
 	detours atomic.Int64 // and to others
+	open    atomic.Int64 // the connections that are left of those
 }
 
 func (r *rig) must(err error) {
@@ -49,11 +50,13 @@ func (r *rig) must(err error) {
 	}
 }
 
+func (r *rig) relayed() int64 { return r.links[0].Load() + r.links[1].Load() }
+
 func (r *rig) await(what string, done func() bool) {
 	r.Helper()
 	for end := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(end) {
-			r.Fatalf("%s: %d links are relayed", what, r.links.Load())
+			r.Fatalf("%s: %d links are relayed", what, r.relayed())
 		}
 	}
 }
@@ -67,7 +70,7 @@ func (r *rig) listen() net.Listener {
 
 func (r *rig) startServer() (*server.Server, string) {
 	const memory = 64 << 20
-	s, l := server.New(server.Config{Shards: 1, LockMemory: memory}), r.listen()
+	s, l := server.New(server.Config{Shards: owners, LockMemory: memory}), r.listen()
 	r.Cleanup(s.Close)
 	callerstest.ServeLinks(r.T, l, memory, s.Serve)
 	return s, l.Addr().String()
@@ -85,23 +88,51 @@ func (p pausable) Read(b []byte) (int, error) {
 	return n, err
 }
 
+type counted struct {
+	net.Conn
+	closed func()
+}
+
+func (c counted) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}
+
+func (r *rig) startOwners() (servers []*server.Server) {
+	var routes []server.Route
+	for shard := range owners {
+		s, addr := r.startServer()
+		s.SetLease(clock.Now().Add(time.Hour))
+		r.must(s.Open(shard, 1, false))
+		servers, r.addrs, routes = append(servers, s), append(r.addrs, addr), append(routes, server.Route{Shard: shard, Epoch: 1, Addr: addr})
+	}
+	for _, s := range servers {
+		s.SetRoutes(routes)
+	}
+	return servers
+}
+
 func newRig(t *testing.T, relaysInReach bool) *rig {
 	r := &rig{T: t, granted: make(chan error, clients)}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	r.owner, r.addr = r.startServer()
-	r.owner.SetLease(clock.Now().Add(time.Hour))
-	r.must(r.owner.Open(0, 1, false))
+	servers := r.startOwners()
 	dial := func(ctx context.Context, to string) (net.Conn, error) {
-		if to == r.addr {
+		if slices.Contains(r.addrs, to) {
 			r.direct.Add(1)
+			return new(net.Dialer).DialContext(ctx, "tcp", to)
 		} else if r.detours.Add(1); !relaysInReach {
 			return nil, errors.New("no route")
 		}
-		return new(net.Dialer).DialContext(ctx, "tcp", to)
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", to)
+		if err != nil {
+			return nil, err
+		}
+		r.open.Add(1)
+		return counted{conn, sync.OnceFunc(func() { r.open.Add(-1) })}, nil
 	}
 	for i := range int64(clients) {
-		c, err := rowlock.Dial(t.Context(), []string{r.addr}, rowlock.WithDialer(dial), rowlock.WithLease(time.Minute))
+		c, err := rowlock.Dial(t.Context(), r.addrs, rowlock.WithDialer(dial), rowlock.WithLease(time.Minute))
 		r.must(err)
 		t.Cleanup(func() { c.Close() })
 		r.clients, r.holders = append(r.clients, c), append(r.holders, c.Begin())
@@ -117,14 +148,19 @@ func newRig(t *testing.T, relaysInReach bool) *rig {
 	}
 	r.mayDial.Store(true)
 	cfg := r.config(&running)
-	running.Go(func() { Run(t.Context(), cfg) })
+	for i, s := range servers {
+		own := cfg
+		own.Server, own.Links = s, &r.links[i]
+		running.Go(func() { Run(t.Context(), own) })
+	}
 	return r
 }
 
 func (r *rig) keepBusy(c *rowlock.Client) {
 	for ctx := r.Context(); clock.Sleep(ctx, 5*time.Millisecond) == nil; {
 		txn := c.Begin()
-		_, err := txn.Lock(ctx, 1, rowlock.Shared, rowlock.Int(0))
+		keys := []rowlock.Key{rowlock.Int(0)}
+		_, err := txn.LockAll(ctx, rowlock.Request{Table: 1, Mode: rowlock.Shared, Keys: keys}, rowlock.Request{Table: 4, Mode: rowlock.Shared, Keys: keys})
 		if err = errors.Join(err, txn.Release(ctx)); err != nil && ctx.Err() == nil {
 			r.Error(err)
 		}
@@ -133,31 +169,36 @@ func (r *rig) keepBusy(c *rowlock.Client) {
 
 func (r *rig) config(running *sync.WaitGroup) Config {
 	var list []record.Owner
-	servers, ports := map[string]*server.Server{}, map[string]net.Listener{}
+	servers := map[string]*server.Server{}
 	for i := range spares {
 		s, addr := r.startServer()
-		list, servers[addr], ports[addr] = append(list, record.Owner{ID: strconv.Itoa(i), Addr: addr}), s, r.listen()
+		list, servers[addr] = append(list, record.Owner{ID: strconv.Itoa(i), Addr: addr}), s
 	}
-	accept := func(addr string, ticket uint64) {
-		if socket, err := ports[addr].Accept(); err == nil {
+	accept := func(port net.Listener, relay *server.Server, ticket uint64) {
+		if socket, err := port.Accept(); err == nil {
 			defer socket.Close()
 			r.trunks.Store(socket, nil)
 			in := transport.NewIncoming(pausable{socket, &r.paused})
 			if conn, err := in.LinkUpTo(in, wire.MaxReply); err == nil {
-				servers[addr].Relay(conn, ticket)
+				relay.Relay(conn, ticket)
 			}
 		}
 	}
 	return Config{
-		Server: r.owner, Crowded: func() bool { return true }, Requests: func() int64 { return int64(clock.Now()) },
-		Tell: func(bool) {}, Links: &r.links, Log: slog.New(slog.DiscardHandler),
+		Crowded: func() bool { return true }, Requests: func() int64 { return int64(clock.Now()) },
+		Tell: func(bool) {}, Log: slog.New(slog.DiscardHandler),
 		Spares: func(context.Context) ([]record.Owner, error) { return list, nil },
 		Dial: func(ctx context.Context, to record.Owner, ticket uint64) (*transport.Conn, error) {
 			if !r.mayDial.Load() {
 				return nil, errors.New("it has other work")
 			}
-			running.Go(func() { accept(to.Addr, ticket) })
-			socket, err := net.Dial("tcp", ports[to.Addr].Addr().String())
+			port, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				return nil, err
+			}
+			defer port.Close()
+			running.Go(func() { accept(port, servers[to.Addr], ticket) })
+			socket, err := net.Dial("tcp", port.Addr().String())
 			if err != nil {
 				return nil, err
 			}
@@ -167,7 +208,7 @@ func (r *rig) config(running *sync.WaitGroup) Config {
 }
 
 func (r *rig) awaitRelayed() {
-	r.await("not all have moved", func() bool { return r.links.Load() == clients })
+	r.await("not all have moved", func() bool { return r.relayed() == owners*clients })
 }
 
 // wantNothingLost checks that every lock is still held, and that every wait ends just when its lock is released.
@@ -188,6 +229,12 @@ func TestClientsMoveToRelaysWithTheirLocksAndWaits(t *testing.T) {
 	r.wantNothingLost()
 }
 
+func TestAClientReachesAllOwnersOverOneConnection(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, true)
+	r.await("some use two connections", func() bool { return r.relayed() == owners*clients && r.open.Load() == clients })
+}
+
 func TestALargeCallPassesThroughARelay(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, true)
@@ -206,17 +253,17 @@ func TestALargeCallPassesThroughARelay(t *testing.T) {
 func TestClientsThatCannotReachARelayKeepTheirLinks(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, false)
-	r.await("they have not tried twice", func() bool { return r.detours.Load() >= 2*clients })
-	if r.wantNothingLost(); r.links.Load() != 0 {
-		t.Errorf("%d links are relayed", r.links.Load())
+	r.await("they have not tried twice", func() bool { return r.detours.Load() >= 2*owners*clients })
+	if r.wantNothingLost(); r.relayed() != 0 {
+		t.Errorf("%d links are relayed", r.relayed())
 	}
 }
 
 func TestAClientWithAShortLeaseIgnoresRelays(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, false)
-	c, err := rowlock.Dial(t.Context(), []string{r.addr}, rowlock.WithLease(wire.MinLease), rowlock.WithDialer(func(ctx context.Context, to string) (net.Conn, error) {
-		if to != r.addr {
+	c, err := rowlock.Dial(t.Context(), r.addrs, rowlock.WithLease(wire.MinLease), rowlock.WithDialer(func(ctx context.Context, to string) (net.Conn, error) {
+		if !slices.Contains(r.addrs, to) {
 			t.Error("it has dialled a relay, whose silence would outlast its lease")
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", to)
@@ -227,7 +274,7 @@ func TestAClientWithAShortLeaseIgnoresRelays(t *testing.T) {
 		txn := c.Begin()
 		_, _ = txn.Lock(t.Context(), 1, rowlock.Shared, rowlock.Int(0)) // only a client that is at work is invited
 		_ = txn.Release(t.Context())
-		return r.detours.Load() >= 3*clients
+		return r.detours.Load() >= 3*owners*clients
 	})
 }
 
@@ -239,7 +286,7 @@ func TestClientsReturnToTheOwnerWhenTheirTrunksBreak(t *testing.T) {
 	for socket := range r.trunks.Range {
 		socket.(net.Conn).Close()
 	}
-	r.await("the trunks have not ended", func() bool { return r.links.Load() == 0 })
+	r.await("the trunks have not ended", func() bool { return r.relayed() == 0 })
 	r.wantNothingLost()
 }
 
@@ -250,6 +297,6 @@ func TestClientsReturnToTheOwnerWhenTheirRelaysFallSilent(t *testing.T) {
 	before := r.direct.Load()
 	r.paused.Lock()
 	defer r.paused.Unlock()
-	r.await("not all have dialled the owner", func() bool { return r.direct.Load() >= before+clients })
+	r.await("not all have dialled the owner", func() bool { return r.direct.Load() >= before+owners*clients })
 	r.wantNothingLost()
 }
