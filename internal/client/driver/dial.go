@@ -185,10 +185,11 @@ func (d *Driver) connect(own *attempt) {
 		}
 		return
 	}
-	c := &conn{pipe: &pipe{driver: d, stream: stream}, addr: addr}
+	c, took := &conn{pipe: &pipe{driver: d, stream: stream}, addr: addr}, clock.Now().Sub(began)
+	d.giveRelayAChance(addr, took)
 	d.withUrgency(func(h *holder.Holder, now clock.Time) {
 		if d.ctx.Err() == nil {
-			c.link = h.Connected(addr, c, now.Sub(began), now)
+			c.link = h.Connected(addr, c, took, now)
 		}
 	})
 	if c.link == nil {

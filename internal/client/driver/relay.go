@@ -17,7 +17,7 @@ const firstRelayPause, longestRelayPause = wire.LongestBreak / 2, 30 * time.Seco
 
 // follow moves the link of old to the relay that its owner has named. It must be called during a step.
 func (d *Driver) follow(old *conn, invitation *wire.Reply, now clock.Time) {
-	if d.config.longestSilence() < wire.LongestBreak+patiencePerHandshake*old.roundTrip {
+	if d.config.longestSilence() < wire.LongestBreak+longestChance+patiencePerHandshake*old.roundTrip {
 		return // if the relay fell silent, locks could go before the client had noticed and come back
 	}
 	due := false
@@ -32,6 +32,19 @@ func (d *Driver) follow(old *conn, invitation *wire.Reply, now clock.Time) {
 	})
 	if due && d.ctx.Err() == nil {
 		d.relayAt(invitation.Text, old).request(old, invitation.Ticket, now)
+	}
+}
+
+// An owner that stalls silences all its relayed links, and their clients dial it. Once it runs again it answers both the dials and
+// the trunks. If the dials won, it would be crowded again just when it has a pile to work off. So the relay gets a moment's start.
+const leastChance, longestChance = 2 * wire.Tick, wire.LongAfter
+
+// giveRelayAChance comes before the holder is offered a connection to addr, which took so long to make.
+func (d *Driver) giveRelayAChance(addr string, took time.Duration) {
+	isRelayed := false
+	d.attempts.with(addr, func(t *target) { isRelayed = t.latest != nil && t.latest.relay != nil })
+	if isRelayed {
+		_ = clock.Sleep(d.ctx, min(max(took, leastChance), longestChance)) // the caller looks at the context
 	}
 }
 

@@ -36,7 +36,7 @@ type dialling struct {
 // A node that is working through old requests, as after a stall, is left to get on with that.
 func (l *Link) needsDial(now clock.Time) bool {
 	if l.relayed { // the silence may be the relay's
-		return l.silent(now)
+		return l.silent(now) && !l.catchingUp(now)
 	}
 	patience := dialAfter
 	if l.overloaded && l.leased.Sub(now) > silentAfter { // a short lease cannot spare that

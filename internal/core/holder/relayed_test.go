@@ -80,3 +80,20 @@ func TestAPileThatShrinksIsNotRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkStaysWithARelayThatBringsItsOwnersLateReplies(t *testing.T) {
+	for name, repliesCome := range map[string]bool{"the owner has stalled": true, "the relay is dead": false} {
+		c := newCrowd(t)
+		c.serve(1500*time.Millisecond, func() {})
+		for range 2 * silentAfter / TickEvery {
+			c.tick()
+		}
+		if repliesCome {
+			c.conn.echo = c.conn.unread[0].Sent
+			c.answer(c.conn.unread[0], &wire.Reply{Kind: wire.Kind_PONG})
+		}
+		if stays := c.Connected(c.link.addr, new(script), time.Millisecond, c.clock) == nil; stays != repliesCome {
+			t.Errorf("%s: it stays: %t", name, stays)
+		}
+	}
+}
