@@ -135,6 +135,7 @@ func (c *Config) clusterFlags(f *pflag.FlagSet) {
 func (c *Config) generatorFlags(f *pflag.FlagSet) {
 	f.DurationVar(&c.Duration, "duration", c.Duration, "how long to measure")
 	f.DurationVar(&c.Warmup, "warmup", c.Warmup, "unmeasured short transactions before that")
+	f.DurationVar(&c.Ramp, "ramp", 0, "the warm-up begins at a tenth of --rate, and has all of it after this long")
 	f.Uint64Var(&c.Seed, "seed", 0, "repeat a run (default: a new seed)")
 	f.IntVar(&c.Clients, "clients", c.Clients, "separate clients in this generator, each with its own links")
 	f.IntVar(&c.Processes, "processes", c.Processes, "divide this generator into so many processes, each with --clients and --callers of its own")

@@ -41,6 +41,7 @@ type Config struct {
 	Seed      uint64        `json:"seed"`
 	Duration  time.Duration `json:"duration_ns"`
 	Warmup    time.Duration `json:"warmup_ns"`
+	Ramp      time.Duration `json:"ramp_ns,omitempty"`
 	Clients   int           `json:"clients"`
 	Processes int           `json:"processes"`
 	Generator int           `json:"generator"` // from 0
@@ -326,7 +327,7 @@ func (c Config) obstacle() *workload.Obstacle {
 // warmUp returns the traffic that precedes the run. A jam has no place in it, since it would last into the run.
 func (c Config) warmUp() workload.Short {
 	s := c.short()
-	if s.Pattern != "" {
+	if s.Ramp = c.Ramp; s.Pattern != "" {
 		s.Callers = min(s.Callers, 100)
 	}
 	return s

@@ -39,7 +39,7 @@ func (e *Env) openLoop(ctx context.Context, class Class, rate float64, run job) 
 	}
 	gaps, meanGap := dice(e.stream(class), math.MaxUint64), float64(time.Second)*float64(e.parts())/rate
 	for n, next := uint64(0), e.Start; ; n++ {
-		next += clock.Time(gaps.ExpFloat64() * meanGap)
+		next += clock.Time(gaps.ExpFloat64() * meanGap / e.shareOfRateAt(next))
 		if e.LullStart <= next && next < e.LullEnd {
 			next += e.LullEnd - e.LullStart
 		}
@@ -59,6 +59,13 @@ func (e *Env) openLoop(ctx context.Context, class Class, rate float64, run job) 
 		})
 	}
 	wg.Wait()
+}
+
+func (e *Env) shareOfRateAt(t clock.Time) float64 {
+	if since := t.Sub(e.Start); since < e.ramp {
+		return 0.1 + 0.9*float64(since)/float64(e.ramp)
+	}
+	return 1
 }
 
 // closedLoop has each caller run one job after another. Caller i runs those with n % callers == i.

@@ -38,6 +38,8 @@ type Env struct {
 	StillFrom, StillUntil clock.Time
 	// Lost, if set, says whether a key is in a shard that a fault takes away at some time in the run.
 	Lost func(keyspace.Table, keyspace.Key) bool
+
+	ramp time.Duration // see Short.Ramp
 }
 
 // A Class is a kind of transaction. Outcomes are reported apart for each.
