@@ -68,15 +68,15 @@ func usePublicAPI(ctx context.Context, c Config, sys *System) error {
 	if c.SingleRequests {
 		open = sendSingleRequests
 	}
-	sys.Connect = dialPublic(gateways(status.Nodes, c.Generator*c.Clients), c.Certs, c.Insist, open)
+	sys.Connect = dialPublic(gateways(status, c.Generator*c.Clients), c.Certs, c.Insist, open)
 	return nil
 }
 
 // gateways returns the addresses that a generator's clients take in turn, after so many clients of other generators.
 // They are those of all nodes but the coordinators that own nothing, which are often small.
-func gateways(nodes []api.NodeStatus, earlier int) (addrs []string) {
-	for _, n := range nodes {
-		if !n.Coordinator || n.Capacity > 0 {
+func gateways(status api.Status, earlier int) (addrs []string) {
+	for _, n := range status.Nodes {
+		if !status.Coordinators.Has(n.Addr) || n.Capacity > 0 {
 			addrs = append(addrs, n.Addr)
 		}
 	}

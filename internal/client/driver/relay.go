@@ -101,7 +101,7 @@ func (r *relay) run() {
 				r.close()
 				return
 			}
-			r.queue(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: d.token[:], Ticket: r.links[0].ticket}}, now)
+			r.queue(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: d.token[:], WantsRelay: true}}, now)
 			for _, l := range r.links {
 				r.queue(&wire.Relayed{Link: l.number, Ticket: l.ticket}, now)
 			}
@@ -193,7 +193,7 @@ func (r *relay) receive(message []byte, now clock.Time) error {
 func (r *relay) changeOver(opened *relayed, now clock.Time) {
 	d, l := r.driver, *opened // the holder's hanging up can move the list
 	opened.replaces = nil
-	if l.link = d.holder.Relayed(l.replaces.link, l.replaces, l.conn, l.ticket, now); l.link == nil {
+	if l.link = d.holder.Relayed(l.replaces.link, l.replaces, l.conn, now); l.link == nil {
 		r.hangUp(l.conn)
 	} else {
 		d.attempts.noteInUse(l.conn, l.invited)

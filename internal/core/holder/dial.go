@@ -93,28 +93,27 @@ func (h *Holder) Connected(addr string, conn Conn, took time.Duration, now clock
 	}
 	l.roundTrip = max(l.roundTrip, took/2) // until the welcome shows better: connecting takes two
 	// A dial that sat out the node's pause says nothing about the distance.
-	h.greet(l, conn, min(took, silentAfter), 0)
+	h.greet(l, conn, min(took, silentAfter), false)
 	return l
 }
 
 // Relayed is Connected for a connection to the relay that a RELAY on old has named. To change over is a break of no length.
-func (h *Holder) Relayed(l *Link, old, conn Conn, ticket uint64, now clock.Time) *Link {
+func (h *Holder) Relayed(l *Link, old, conn Conn, now clock.Time) *Link {
 	if h.now = now; l.conn != old {
 		return nil
 	}
-	h.greet(l, conn, l.slowness, ticket)
+	h.greet(l, conn, l.slowness, true)
 	return l
 }
 
-func (h *Holder) greet(l *Link, conn Conn, slowness time.Duration, ticket uint64) {
+func (h *Holder) greet(l *Link, conn Conn, slowness time.Duration, relayed bool) {
 	h.hangup(l)
 	h.generation++
-	l.session = session{conn: conn, generation: h.generation, relayed: ticket != 0, slowness: slowness, resuming: map[uint64]*route{}}
+	l.session = session{conn: conn, generation: h.generation, relayed: relayed, slowness: slowness, resuming: map[uint64]*route{}}
 	l.stirred = 0
 	m := h.message(wire.Op_HELLO)
 	m.Hello = &wire.Hello{
 		Token: h.config.Token, PoolToken: h.config.Pool, Generation: h.generation, LeaseNs: int64(h.config.Lease), WantRoutes: len(h.routes) == 0,
-		Ticket: ticket,
 	}
 	h.write(l, m)
 	for _, r := range h.wanted {

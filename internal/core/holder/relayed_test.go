@@ -26,7 +26,7 @@ func newCrowd(t *testing.T) *crowd {
 	}
 	old := c.conn
 	c.conn = new(script)
-	c.link = c.Relayed(c.link, old, c.conn, 1, c.clock)
+	c.link = c.Relayed(c.link, old, c.conn, c.clock)
 	c.conn.echo, c.clock = c.conn.unread[0].Sent, c.clock.Add(time.Millisecond) // later answers wait for a batch
 	c.reply(&wire.Reply{Kind: wire.Kind_WELCOME, Cluster: &wire.Cluster{Id: "c", Shards: shards}, Routes: c.served()})
 	return c

@@ -150,7 +150,7 @@ func (s *Server) Serve(caller *callers.Link) {
 	var err error = refusal("the node is stopping")
 	if s.join(l) {
 		defer s.leave(l)
-		if l.request.Hello.GetTicket() != 0 {
+		if l.request.Hello.GetWantsRelay() {
 			err = s.relay.serve(l)
 		} else {
 			err = l.read()

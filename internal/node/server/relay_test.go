@@ -51,7 +51,7 @@ type relayEnd struct {
 // openLinks returns a client's connection with a link for each ticket, whose number is that ticket.
 func (r *rig) openLinks(tickets ...uint64) relayEnd {
 	l := r.connect()
-	l.send(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: token, Ticket: tickets[0]}})
+	l.send(&wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: token, WantsRelay: true}})
 	c := relayEnd{r, l.conn}
 	for _, ticket := range tickets {
 		c.write(&wire.Relayed{Link: ticket, Ticket: ticket})
