@@ -243,3 +243,27 @@ func TestACountGoesByThePresentLimit(t *testing.T) {
 		t.Errorf("four keys under a limit of ten: %v", *outcome)
 	}
 }
+
+// The first call has been refused in one shard, and has yet to reach the other. The second is counted without it, and then the limit rises.
+func TestARisingLimitGrantsNoPartOfACallThatWasRefused(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	shards := d.apart(3)
+	d.setLimits(held.Limits{Budget: 2})
+	x, away := d.begin(d.Clients[0]), d.etcd.shards[shards[1]].owner.node
+	d.Partition(x.client.Host, away.Host, 500*time.Millisecond)
+	d.connection(x.client, away).up.sever(0)
+	_, first := x.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[1], 0), keyIn(shards[1], 1e6)})))
+	d.run(20 * time.Millisecond)
+	_, second := x.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(shards[2], 0), keyIn(shards[2], 1e6)})))
+	d.run(20 * time.Millisecond)
+	d.setLimits(held.Limits{Budget: 3})
+	for end := d.Now + time.Second; d.Now < end; d.Step() {
+		if entries := d.entriesIn(shards[1], x, spread) + d.entriesIn(shards[2], x, spread); entries > 3 {
+			t.Fatalf("%d keys are held", entries)
+		}
+	}
+	if *first != nil && *second != nil {
+		t.Errorf("either would fit, and the calls end with %v and %v", *first, *second)
+	}
+}
