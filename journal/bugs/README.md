@@ -275,6 +275,8 @@ These are fixed.
 |  | [A pass at a busy key was not counted](a-pass-at-a-busy-key-was-not-counted.md) |
 |  | [A disk dropped a prepared branch that changed while its image was read](a-disk-dropped-a-branch-that-changed-during-its-image.md) |
 |  | [A count relied on a range that an earlier call could not](a-count-relied-on-a-range-that-an-earlier-call-could-not.md) |
+|  | [A refused call's other part passed a rising limit](a-refused-calls-other-part-passed-a-rising-limit.md) |
+|  | [A call of many frames was starved of credit](a-call-of-many-frames-was-starved-of-credit.md) |
 |  | [A candidate that had dropped its copy was named as the standby](a-candidate-without-its-copy-was-named.md) |
 |  | [The ledger believed an error that came after its commit](the-ledger-believed-an-error-after-its-commit.md) |
 |  | [A crowded standby discarded its copy of prepared locks](a-crowded-standby-discarded-prepared-locks.md) |
