@@ -10,6 +10,8 @@ Ids: none (found later). State: fixed.
 
 **Fix.** After such a change an owner keeps the quick pace, until a majority has answered a request that is not quick.
 
+An owner that had just been suspected was also promised only a quick lease, and then asked again at the pace of the longer one. So it stood still for 0.25 s. It now asks again soon whenever a promise is cut short.
+
 **Cost.** One more request from each owner.
 
-**Test.** `TestAnOwnerKeepsTheQuickPaceUntilItIsHeardUnderALongerLease` in `internal/core/lease`.
+**Tests.** `TestAnOwnerKeepsTheQuickPaceUntilItIsHeardUnderALongerLease` and `TestAnOwnerAsksAgainSoonIfALongerLeaseIsCutShort` in `internal/core/lease`.

@@ -96,8 +96,18 @@ func (g *Grantee) mayPassForQuick() bool {
 	return g.setting >= QuickBelow && g.lastQuick != 0 && g.answered() <= g.lastQuick
 }
 
-// quickInterval is the time between two requests for a quick lease.
-func (g *Grantee) quickInterval() time.Duration { return spaced(g.setting/asksPerQuickLease, g.owners) }
+// isCutShort reports whether a promise of the given length may be less than was asked for (rule 4). The setting can have changed since.
+func (g *Grantee) isCutShort(length time.Duration) bool {
+	return len(g.claims) > 0 && length < g.usual()
+}
+
+// quickInterval is the time between two requests for a quick lease. Just after the setting has ceased to be quick, it is that of the shortest.
+func (g *Grantee) quickInterval() time.Duration {
+	if g.setting >= QuickBelow {
+		return spaced(Min/asksPerQuickLease, g.owners)
+	}
+	return spaced(g.setting/asksPerQuickLease, g.owners)
+}
 
 // isQuick reports whether a lease of the given length is one after which its owner is suspect.
 func (g *Grantee) isQuick(length time.Duration) bool {

@@ -164,3 +164,14 @@ func TestAnOwnerKeepsTheQuickPaceUntilItIsHeardUnderALongerLease(t *testing.T) {
 		t.Errorf("it has been heard, and asks again in %v", b.Due().Sub(b.now))
 	}
 }
+
+func TestAnOwnerAsksAgainSoonIfALongerLeaseIsCutShort(t *testing.T) {
+	b := newQuickBench()
+	b.Follow(List{"g", 1}, []string{"a", "b", "c"}, Max)
+	b.run(time.Second, "a", "b", "c")
+	r := b.Ask(false, b.now)
+	r.LengthNs = int64(Min) // as Watch.Screen has it for a suspect
+	if b.Receive("a", b.grantors["a"].Answer(r, b.now), b.now); b.Due().Sub(b.now) > Min/asksPerQuickLease {
+		t.Errorf("it is promised %v, and asks again in %v", Min, b.Due().Sub(b.now))
+	}
+}
