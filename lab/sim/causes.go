@@ -25,7 +25,7 @@ const (
 )
 
 const (
-	// afterOutage is the most that a shard's next owner gives a silent client (rule 17.9), with the time to look at it.
+	// afterOutage is the most that a promoted standby gives a silent client (rule 17.9), with the time to look at it.
 	afterOutage = 1250 * ms
 	// afterRefusal is for a client that runs to learn that its call has failed.
 	afterRefusal = 100 * ms
@@ -47,12 +47,25 @@ type lateCycle struct {
 func (r *run) failLate(c lateCycle, lost time.Duration) {
 	v := &Violation{Seed: r.seed, At: r.Now, Promise: Broken, Cause: r.causeOf(c)}
 	v.Detail = fmt.Sprintf("%s, after %v, and %v without an owner or a searcher: %v", r.diagnose(c.needs), r.Now-c.since, lost, c.needs)
+	r.failUnlessKnown(v)
+}
+
+// failUnseen is failLate for a wait that no owner has.
+func (r *run) failUnseen(n need) {
+	v := &Violation{Seed: r.seed, At: r.Now, Promise: Visible, Detail: fmt.Sprintf("%s waits for %s in shard %d", n.call, n.holder, n.shard)}
+	if r.mayHoldRefusal(n) {
+		v.Cause = HeldRefusal
+	}
+	r.failUnlessKnown(v)
+}
+
+func (r *run) failUnlessKnown(v *Violation) {
 	if v.Cause == "" {
 		panic(v)
 	}
 	if r.known == nil {
 		r.known = v
-		r.Logf("LATE: %v", v)
+		r.Logf("BROKEN: %v", v)
 	}
 }
 
@@ -79,7 +92,7 @@ func (r *run) causeOf(c lateCycle) Cause {
 	switch {
 	case within(afterOutage, lastOutage) && r.failedUnderLongLease(c):
 		return LongLease
-	case wasSilent && lastOutage > c.since && (within(afterOutage, lastOutage) || within(cycleBound, lastFault)):
+	case wasSilent && lastOutage > c.since && (within(r.timeToReturn(c, lastOutage), lastOutage) || within(cycleBound, lastFault)):
 		return OutageInSilence
 	case wasSilent && len(faults) > 1 && within(cycleBound, lastFault):
 		return ClientsFailInTurn
@@ -132,6 +145,17 @@ func (r *run) lastOutage(c lateCycle) time.Duration {
 	return 0
 }
 
+// timeToReturn is how long a silent client may keep its locks after an outage. After a move or a pause, the owner can have just read a request.
+func (r *run) timeToReturn(c lateCycle, outageEnded time.Duration) time.Duration {
+	for shard := range r.views {
+		v := &r.views[shard]
+		if c.shards&(1<<shard) != 0 && v.openedAt >= outageEnded-2*auditEvery && !v.node.OpenedUnder(shard).Inherit {
+			return afterOutage
+		}
+	}
+	return cycleBound
+}
+
 // failedUnderLongLease reports whether a shard of the cycle has been away for longer than a failover takes by default,
 // while a former owner still had a lease that only an operator's setting gives.
 func (r *run) failedUnderLongLease(c lateCycle) bool {
@@ -145,13 +169,18 @@ func (r *run) failedUnderLongLease(c lateCycle) bool {
 	return false
 }
 
-// noteHeldRefusals is for the needs that lie on cycles. Their owner has a branch but no wait, and an answer that it may not yet send.
+// noteHeldRefusals is for the needs that lie on cycles.
 func (r *run) noteHeldRefusals(needs []timedNeed) {
 	for _, n := range needs {
-		t, v := n.call.txn, &r.views[n.shard]
-		isOwed := func(b branch) bool { return b.txn == t && v.node.Owner.Owes(n.shard, b.id) }
-		if v.served() && !r.shown(n.need) && slices.ContainsFunc(v.branches, isOwed) && r.lasts(Broken, n.need, leastHindrance) {
-			t.refusalHeld = r.Now
+		if r.mayHoldRefusal(n.need) && r.lasts(Broken, n.need, leastHindrance) {
+			n.call.txn.refusalHeld = r.Now
 		}
 	}
+}
+
+// mayHoldRefusal reports whether an owner has no wait for a need, and an answer for that transaction which it may not yet send.
+func (r *run) mayHoldRefusal(n need) bool {
+	v := &r.views[n.shard]
+	isOwed := func(b branch) bool { return b.txn == n.call.txn && v.node.Owner.Owes(n.shard, b.id) }
+	return v.served() && !r.shown(n) && slices.ContainsFunc(v.branches, isOwed)
 }

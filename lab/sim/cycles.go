@@ -281,7 +281,7 @@ func (r *run) knownNeedsOf(q *request, holder *txn, yield func(need)) {
 			continue
 		}
 		if away, _ := r.outageSince(r.audited, 1<<shard, holder.mayBeMirrored() || q.txn.mayBeMirrored()); away == 0 && r.lasts(Visible, n, r.shownWithin(q.call)) {
-			r.fail(Visible, "%s waits for %s in shard %d", q.call, holder, shard)
+			r.failUnseen(n)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (r *run) countPasses(v *view, before *sight) {
 			r.passed[w.ask] = p
 		}
 		passes := func(l record) bool {
-			return r.passes(l, w, p.seen, before.records) && !r.hasPlaceBefore(l, w, v, before)
+			return r.passes(l, w, p.seen, before.records) && !r.hasPlaceBefore(l, w, v, before) && !before.queuesFor(w, l.txn)
 		}
 		for _, h := range v.holds {
 			if h.table != w.table || !slices.ContainsFunc(h.records, passes) || !slices.Contains(before.waits, w) || !r.isOldest(w, before) {
@@ -76,6 +76,21 @@ func (r *run) passes(l record, w wait, seen time.Duration, before []record) bool
 	// An owner knows a call's age only by its client's clock (rule 4.2).
 	later := c.began-seen > r.Now-c.began-clock.Discount(r.Now-c.began)
 	return later && !l.txn.keepsPlace && !endsCycle && !slices.ContainsFunc(before, letsThrough)
+}
+
+// queuesFor reports whether w stands behind a call that t is in the way of. To queue behind w would make a cycle of t (rule 13.3).
+func (s *sight) queuesFor(w wait, t *txn) bool {
+	for range s.waits {
+		i := slices.IndexFunc(s.waits, func(o wait) bool { return o.ask == w.ahead })
+		if i < 0 {
+			return false
+		}
+		w = s.waits[i]
+		if w.txn != t && slices.ContainsFunc(s.records, func(l record) bool { return l.txn == t && l.table == w.table && l.conflicts(w.need) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // A place is how early rule 4.2 lets a call stand. It is worked out from the calls' own ages, and not from the order that their owner has chosen.
