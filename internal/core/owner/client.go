@@ -57,7 +57,7 @@ func (o *Owner) hello(ss *Session, r *wire.Request, now clock.Time) {
 	}
 	ss.credit.open(cmp.Or(ss.MostCredit, mostWindow), clock.Time(o.overloadedUntil.Load()), now)
 	ss.client.latest, ss.client.generation = ss, r.Hello.Generation
-	ss.place, o.sessions = len(o.sessions), append(o.sessions, ss)
+	ss.place, o.sessions = int32(len(o.sessions)), append(o.sessions, ss)
 	o.pacer.links.Add(1)
 	ss.state.Store(int32(open))
 	o.renew(ss, r, now)

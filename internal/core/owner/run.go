@@ -105,7 +105,7 @@ func (run *Run) letGo() {
 func (run *Run) leaveSession() {
 	ss := run.ss
 	if run.sendAnswers(); run.begun != 0 {
-		ss.thin += run.begun
+		ss.thin += int32(run.begun)
 		ss.client.branches.Add(int64(run.begun))
 	}
 	run.shard, run.served, run.begun = nil, 0, 0
