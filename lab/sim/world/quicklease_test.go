@@ -62,6 +62,54 @@ func TestUnderAQuickLeaseLostShardsAreBackInTime(t *testing.T) {
 	}
 }
 
+// The standby takes no new connection at the failover, as if a thousand handshakes were ahead of it.
+func TestAClientConnectsToAStandbyAheadOnlyUnderAQuickLease(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		quick   bool
+		trouble func(d *bed, client *Client, standby *Node)
+	}{
+		"quick":                 {true, func(*bed, *Client, *Node) {}},
+		"its connections broke": {true, func(d *bed, client *Client, _ *Node) { d.sever(client) }},
+		"the idle connection died unseen": {true, func(d *bed, client *Client, standby *Node) {
+			for _, k := range d.conns {
+				if k.client == client && k.node == standby {
+					k.up.held, k.down.held = Forever, Forever
+				}
+			}
+		}},
+		"the default lease": {false, func(*bed, *Client, *Node) {}},
+		"the default lease, renewed late": {false, func(d *bed, client *Client, _ *Node) {
+			owner := d.etcd.shards[0].owner.node
+			d.Partition(owner.Host, ^(owner.Host | client.Host), 380*time.Millisecond)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newBed(1, time.Millisecond)
+			if d.nameStandbys(); c.quick {
+				d.quicken(1)
+			}
+			client := d.clientOfOnly(0)
+			owner, standby := d.etcd.shards[0].owner.node, d.etcd.incarnations[d.etcd.shards[0].Standby].node
+			work := func(length time.Duration) {
+				for end := d.Now + length; d.Now < end; d.run(50 * time.Millisecond) {
+					txn := d.begin(client)
+					d.take(txn, 0, 1)
+					txn.release()
+				}
+			}
+			work(2 * time.Second)
+			c.trouble(d, client, standby)
+			work(25 * time.Second)
+			standby.refusesUntil = d.Now + 2*time.Second
+			d.Crash(&owner.Process, false)
+			if away := d.awayFor(client); c.quick && away > 100*time.Millisecond || !c.quick && away < 2*time.Second {
+				t.Errorf("the shard was away for %v", away)
+			}
+		})
+	}
+}
+
 // clientOfOnly returns a client whose one connection leads to a shard's owner.
 func (d *bed) clientOfOnly(shard int) *Client {
 	c := d.AddClient(holder.DefaultLease, d.etcd.shards[shard].owner.node.Name)
