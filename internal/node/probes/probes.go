@@ -144,6 +144,7 @@ func (p *prober) advance(ctx context.Context, l *link, gap time.Duration, now cl
 		if l.sent == 0 { // the node may stand still from the start. Later dials would count one outage again and again
 			l.sent, l.awaited = now, true
 		}
+		l.hangUp() // or the context of a connection that has ended by itself would stay with its parent
 		ctx, l.hangUp = context.WithCancel(ctx)
 		l.ended.Store(false)
 		p.running.Go(func() { p.listen(ctx, l) })

@@ -1,12 +1,14 @@
 package probes
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/cluster/health"
 	"rowlock/internal/cluster/record"
+	"rowlock/internal/net/transport"
 )
 
 func TestAnIncarnationThatEndsInSilenceHasStalledUnlessTheGrantorDid(t *testing.T) {
@@ -28,5 +30,16 @@ func TestAnIncarnationThatEndsInSilenceHasStalledUnlessTheGrantorDid(t *testing.
 				t.Errorf("the findings are %+v", findings)
 			}
 		})
+	}
+}
+
+func TestADialEndsTheContextOfTheOneBefore(t *testing.T) {
+	p := prober{Config: Config{Dial: func(context.Context, record.Owner) (*transport.Conn, error) { return nil, context.DeadlineExceeded }}}
+	earlier, hangUp := context.WithCancel(t.Context())
+	l := &link{hangUp: hangUp}
+	l.ended.Store(true)
+	p.advance(t.Context(), l, health.CalmGap, clock.Time(time.Hour))
+	if p.running.Wait(); earlier.Err() == nil {
+		t.Error("it would last as long as the grantor")
 	}
 }
