@@ -225,6 +225,7 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 | [leases-from-memory](leases-from-memory.md) | the coordinators promise, etcd only records, and a failover takes half a second |
 | [leases-finished](leases-finished.md) | a node voids a late verdict, grantors vouch for each other without etcd, and one delay lengthens a lease only a little |
 | [an-owners-longest-lease](an-owners-longest-lease.md) | an owner takes a lease of one second at most, and a node that keeps standing still is given no shards |
+| [dialling-standbys-ahead](dialling-standbys-ahead.md) | under a quick lease clients connect to standbys beforehand, and where a paused owner's 120 ms go |
 | [the-quick-lease](the-quick-lease.md) | a lease of 80 ms replaces a lost owner in 0.1 s, and falls back to the default at any trouble |
 | [node-leases](node-leases.md) | replaced: a conditional write, because etcd ends its own leases too soon |
 | [suspended-machines](suspended-machines.md) | count the time asleep, without a system call for each reading |

@@ -2,7 +2,7 @@
 
 - **Problem.** Those who need no lost shard have one second with 7 to 10 times their calm p99. The goal is 3.
 - **Options.** A gentler replay; less garbage collection in the client's process; a tick in slices; counting a shard as away as soon as its link breaks.
-- **Choice.** None yet. The first two did not help, and the last two have not been timed.
+- **Choice.** None yet. The first two did not help, and the last two gained nothing that six runs could show.
 - **Deciding number.** There are three causes, and each by itself makes about as many transactions slow as the p99 allows.
 - **Status.** **The goal is missed.** All runs are model-run.
 
@@ -37,10 +37,19 @@ These are the worst second's p99 in ms, in six runs each. The calm p99 was 1.1 t
 
 The gentler replay leaves the collection as it is, and the pile lasts longer. Without a collection the slow ones come in the replay instead. The first touch of fresh memory is a suspect there.
 
-## Next
+## On a quiet machine
 
-1. Time the patch's `SLICE=1` and `AWAY=0`, each alone. The second would need a rule that spares planned moves, such as going by a refused dial.
-2. Time `--processes 8 --clients 1`, where each process has an eighth of the pile. That shows how much of the second is the service's.
+The other ideas then ran in turn on 16 quiet cores, with [the same switches](figures/quick-failover-traced.patch), six kills each.
+
+| | calm p99, ms | the worst second's |
+| --- | --- | --- |
+| as it is | 1.4 to 2.4 | 13, 14, 19, 22, 49, 71 |
+| a tick in slices (`SLICE=1`) | 1.5 to 2.1 | 5.9, 7.8, 11, 18, 30, 30 |
+| a shard is away as soon as its link breaks (`AWAY=0`) | 1.7 to 2.3 | 5.9, 13, 14, 17, 53, and one with 3,957 failures |
+| eight processes with one client each | 2.7 to 3.4 | 9.7, 10, 13, 16, 56, 61 |
+
+None has a median outside the first row's range, so none was kept. Slices are the likeliest gain, and need more runs to show it.
+Eight processes each have an eighth of the pile to collect, and do no better. So **the client's collection is not the whole cause,** as we had come to think.
 
 ## The rolling restart
 

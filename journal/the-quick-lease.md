@@ -66,7 +66,7 @@ With a kill as well, it served 28,000 to 35,000 against 25,000 to 30,000, but re
 | plain | 285 ms | 307 ms |
 | TLS | 778 and 1,020 ms | 522 ms |
 
-Dialling ahead saves the handshakes, and still misses the goal. It also doubles the connections, and one that died unnoticed while idle would be slower than none. So it was not kept.
+Dialling ahead saves the handshakes, and still misses the goal. It also doubles the connections, and one that died unnoticed while idle would be slower than none. So it was not kept then. [On quiet cores it meets the goal](dialling-standbys-ahead.md), and it has since been built.
 
 ## What it costs
 
@@ -106,6 +106,7 @@ It then dials its owners again, and its lookups dial the other nodes in turn. Ea
 
 Two earlier runs on the same cores did get through, one under each lease. Other tests shared the cores during some of the twelve, which shows in the spread. The lookups' dials are what runs away, but the cores are too few even without them.
 A bound on a client's handshakes across all nodes would end that runaway. It was not built, because a paused node also leaves a handshake open, and two of those would then hide the rest of the cluster for a second.
+[A bound that has no such fault](bugs/tls-clients-that-lack-cpu-redial-without-end.md) was built later.
 
 ## The trial's overrun of rule 17.8
 
