@@ -216,3 +216,26 @@ func TestPreparedLocksOutliveAPowerCutThoughTheirBranchChangedOnItsWayIntoALog(t
 		t.Errorf("after the power cut, Attach gets %d keys, and %v", heir.Locked(), err)
 	}
 }
+
+// The only holder has named a standby, and not heard so. That standby could be promoted without the branch, and give its keys away.
+func TestAnOnlyHoldersDiskGetsNoBranchThatItsNewStandbyLacks(t *testing.T) {
+	t.Parallel()
+	d := newSmallBed(Config{Nodes: 2, Shards: 1})
+	c, n := d.AddClient(holder.DefaultLease), d.etcd.shards[0].owner.node
+	d.run(time.Second)
+	d.prepared(c, "first", 0)
+	second := d.begin(c)
+	d.take(second, 0, 2)
+	d.ReplaceStandby(0)
+	d.runUntil(func() bool { return n.Naming(0) })
+	d.Stale(n, time.Minute)
+	d.StallStreams(0, time.Minute)
+	second.prepare("second", ignore)
+	d.run(100 * time.Millisecond)
+
+	r := d.Record(0)
+	logged := must(n.log.Read(map[int]uint64{0: r.Mark.Log}))[0]
+	if r.Standby == "" || len(logged) == 0 || slices.ContainsFunc(logged, func(e *wire.Entry) bool { return e.Txn == second.Seq }) {
+		t.Errorf("under %+v, its log has %v", r, logged)
+	}
+}
