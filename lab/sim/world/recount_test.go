@@ -267,3 +267,23 @@ func TestARisingLimitGrantsNoPartOfACallThatWasRefused(t *testing.T) {
 		t.Errorf("either would fit, and the calls end with %v and %v", *first, *second)
 	}
 }
+
+// Rule 9.7. The first call has failed, and its part is on its way back to an owner that has only just paused.
+func TestACallWaitsForTheRoomOfOneThatIsFailing(t *testing.T) {
+	t.Parallel()
+	d := newBed(1, time.Millisecond)
+	shards := d.apart(3)
+	d.setLimits(held.Limits{Budget: 3})
+	x, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	inWay.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(shards[1], 0)})))
+	d.run(10 * time.Millisecond)
+	first, _ := x.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(shards[0], 0), keyIn(shards[0], 1e6), keyIn(shards[1], 0)})))
+	d.run(10 * time.Millisecond)
+	d.Pause(&d.etcd.shards[shards[0]].owner.node.Process, 300*time.Millisecond)
+	x.timeOut(first, 0)
+	d.run(10 * time.Millisecond)
+	_, second := x.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(shards[2], 0), keyIn(shards[2], 1e6)})))
+	if d.run(time.Second); *second != nil {
+		t.Errorf("the second call: %v", *second)
+	}
+}
