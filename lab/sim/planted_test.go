@@ -31,6 +31,7 @@ var (
 //	breaks PROMISE, on several lines if it depends on the seed which of them goes first
 //	seed N, which has caught it. Any change to the core can give that another course, and then the others are tried; -record renews it
 //	scenario NAME, if it makes a step too long: the test in package world that must catch it
+//	test FOLDER NAME, if no seed can show it: the test that must fail
 func TestPlantedBugsAreCaught(t *testing.T) {
 	files, _ := filepath.Glob("testdata/planted/*")
 	if len(files) == 0 {
@@ -42,6 +43,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			bug := planted.Read(t, file)
 			if scenario := bug.Lines["scenario"]; scenario != nil {
 				wantLongStep(t, bug.Sources, scenario[0])
+			} else if test := bug.Lines["test"]; test != nil {
+				wantFailure(t, bug.Sources, test[0])
 			} else if seed := wantBroken(t, bug); *renew {
 				text := regexp.MustCompile(`(?m)^seed \d+$`).ReplaceAllString(read(t, file), "seed "+seed)
 				if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
@@ -81,6 +84,14 @@ func TestSeekABrokenPromise(t *testing.T) {
 		}
 	}
 	t.Fatalf("only others were broken: %v", others)
+}
+
+func wantFailure(t *testing.T, sources map[string]string, test string) {
+	folder, name, _ := strings.Cut(test, " ")
+	out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", planted.Overlay(t, sources), "-vet=off", "-count=1", "-run", name, "../../"+folder).CombinedOutput()
+	if !strings.Contains(string(out), "--- FAIL: "+name) {
+		t.Fatalf("%s has not failed:\n%.2000s", name, out)
+	}
 }
 
 func wantLongStep(t *testing.T, sources map[string]string, scenario string) {
