@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"rowlock"
 	"rowlock/internal/core/keyspace"
@@ -136,5 +137,39 @@ func TestLargeReadersGetAQuarterOfLockMemory(t *testing.T) {
 		}
 		c.must(hog.Release(c.Context()))
 		c.eventually("it is freed", func() bool { return c.status().Nodes[0].Stats.Memory < memory/100 })
+	}
+}
+
+// BenchmarkFirstCopy locks scattered keys as fast as it can, kills the standby, and waits for the next. With few keys, that is the time to notice the loss.
+func BenchmarkFirstCopy(b *testing.B) {
+	for name, rows := range map[string]workload.Scatter{
+		"few": {Kind: workload.AnyInts, Rows: 20_000},
+		"int": {Kind: workload.TenthInts, Rows: 8_000_000},
+		"16":  {Kind: workload.Bytes16, Rows: 8_000_000},
+		"36":  {Kind: workload.Text36, Rows: 8_000_000},
+	} {
+		b.Run(name, func(b *testing.B) {
+			cfg := besideCoordinator(3)
+			cfg.Budget, cfg.Adaptive, cfg.LockMemory = 0, true, 2<<30
+			c := start(b, cfg)
+			txn, keys := c.dial().Begin(), make([]rowlock.Key, 1000)
+			var locking time.Duration
+			for row := int64(0); row < rows.Rows; row += int64(len(keys)) {
+				for i := range keys {
+					keys[i] = rows.Key(rowlock.Int(row + int64(i)))
+				}
+				began := time.Now()
+				_, err := txn.Lock(c.Context(), 0, rowlock.Exclusive, keys...)
+				c.must(err)
+				locking += time.Since(began)
+			}
+			_, standby := c.protected(0, 0)
+			began := time.Now()
+			c.kill(standby)
+			c.protected(0, 0, standby)
+			b.ReportMetric(time.Since(began).Seconds(), "s-to-standby")
+			b.ReportMetric(float64(rows.Rows)/locking.Seconds(), "rows/s")
+			c.must(txn.Validate(c.Context()))
+		})
 	}
 }

@@ -35,7 +35,7 @@ type packImage struct {
 func (b *Branch) Image(now clock.Time) *Image {
 	m := &Image{taken: now}
 	for _, h := range b.holdings {
-		h.imaged = true
+		h.imagedAt = h.changes + 1
 		image := holdingImage{table: h.Table.ID, records: slices.Concat(h.coarse, h.records), folded: h.tally.folded}
 		if h.packing != nil {
 			image.floor, image.marks = h.packing.floor, slices.Clone(h.packing.marks)

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/spare"
 )
 
 // A keyList is ascending keys. If all are 8 bytes long they are kept as words, which the collector need not scan.
@@ -18,13 +19,39 @@ type keyList struct {
 // set makes l a copy of keys.
 func (l *keyList) set(keys []keyspace.Key) {
 	if tailBytes(keys) > 0 {
-		l.keys = append(l.keys, keys...)
+		l.keys = append(withRoom(l.keys, len(keys), &spareKeys), keys...)
 		return
 	}
-	l.words = slices.Grow(l.words, len(keys))[:len(keys)]
+	l.words = withRoom(l.words, len(keys), &spareWords)[:len(keys)]
 	for i := range keys {
 		l.words[i], _ = keys[i].Word()
 	}
+}
+
+// These have the lists of large records, which last for only a call or two before they are packed.
+var (
+	spareWords spare.Slices[uint64]
+	spareKeys  spare.Slices[keyspace.Key]
+)
+
+func withRoom[T any](empty []T, n int, from *spare.Slices[T]) []T {
+	if n <= mostKept {
+		return slices.Grow(empty, n)
+	}
+	return from.Get(n)
+}
+
+// empty is for a list that nobody reads any more.
+func (l *keyList) empty() {
+	l.words, l.keys = recycled(l.words, &spareWords), recycled(l.keys, &spareKeys)
+}
+
+func recycled[T any](list []T, to *spare.Slices[T]) []T {
+	if cap(list) > mostKept {
+		clear(list[:cap(list)])
+		to.Put(list)
+	}
+	return emptied(list)
 }
 
 func (l *keyList) len() int { return len(l.words) + len(l.keys) }
@@ -34,6 +61,14 @@ func (l *keyList) at(i int) keyspace.Key {
 		return l.keys[i]
 	}
 	return keyspace.Word(l.words[i])
+}
+
+// slice shares the memory of l.
+func (l *keyList) slice(from, to int) keyList {
+	if len(l.keys) > 0 {
+		return keyList{keys: l.keys[from:to]}
+	}
+	return keyList{words: l.words[from:to]}
 }
 
 func (l *keyList) appendTo(keys []keyspace.Key) []keyspace.Key {

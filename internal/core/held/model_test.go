@@ -395,10 +395,13 @@ func (m *model) rollback(*rapid.T) {
 }
 
 func (m *model) other(*rapid.T) {
-	switch pick(m, "work", "work", "rebuild", "rebuild", "release", "image", "read", "limits") {
+	switch pick(m, "work", "work", "idle", "idle", "rebuild", "rebuild", "release", "image", "read", "limits") {
 	case "work":
 		m.store.Work()
 		m.standby.Work()
+	case "idle":
+		m.store.PackIdly()
+		m.standby.PackIdly()
 	case "rebuild":
 		if s := pick(m, m.store, m.standby); s.HasToRebuild() {
 			s.Rebuild(func(work func()) bool {

@@ -18,7 +18,8 @@ import (
 //  2. Only calls below the holding's floor are packed, in order. They have nothing left to absorb, and no key that an earlier call holds too.
 //  3. The keys of one mode are a pack. It is one record in the trees of runs, and in no list. Before a search shows it
 //     to anyone, it sets the record's call to that of the key that it has found.
-//  4. A grant packs about as many keys as it has added, and leaves any more to Work. The set's rebuilds are left to Store.Rebuild.
+//  4. Keys are packed in idle time, if there is any. Otherwise a grant first packs about as many as it adds, and leaves any more to Work.
+//     The set's rebuilds are left to Store.Rebuild.
 
 // A packing is the packs of a holding.
 type packing struct {
@@ -146,60 +147,92 @@ func (s *Store) Rebuild(meanwhile func(work func()) (open bool)) {
 	if s.untidy, p.untidy = fifo.Delete(s.untidy, 0), false; p.holding == nil {
 		return
 	}
-	if r := p.set.NextRebuild(); r != nil && meanwhile(r.Run) && p.holding != nil {
+	if r := p.set.NextRebuild(); r != nil && meanwhile(func() { r.Run(s.config.GiveWay) }) && p.holding != nil {
 		r.Finish()
 		s.charge(p)
 	}
 }
 
-// offer follows a grant of so many keys, and says that the calls below floor may be packed.
+// offer follows a grant, and says that the calls below floor may be packed.
 // Each pack costs every call in its table a search. So the more there are, the larger a holding must be.
-func (s *Store) offer(h *Holding, floor uint64, keys int) {
+func (s *Store) offer(h *Holding, floor uint64) {
 	if h.packing == nil {
-		if sum(&h.tally.recorded) <= s.sizes.pack*(1+h.Table.packings) || !s.admits(packRoom, 0) {
+		above := s.sizes.pack
+		if h.Table.ID.IsSharded() { // its transaction has as many keys in every other shard
+			above = max(above/16, 1)
+		}
+		if sum(&h.tally.recorded) <= above*(1+h.Table.packings) || !s.admits(packRoom, 0) {
 			return
 		}
 		s.charge(s.beginPacking(h))
 	}
-	h.packing.floor, s.allowance = floor, packWork*(min(keys, 2*maxRecordKeys)+2)
-	s.packSome(h.packing)
+	h.packing.floor, s.offered = floor, h.packing
 }
 
-// packSome packs records until the allowance is used up, and has Work go on if there are more.
-func (s *Store) packSome(p *packing) {
+// packOffered comes before a grant of so many keys. It packs as many of those that the grant before has offered, and PackIdly has left.
+func (s *Store) packOffered(h *Holding, floor uint64, keys int) {
+	if p := h.packing; p != nil {
+		p.floor, s.allowance = min(p.floor, floor), packWork*(min(keys, 2*maxRecordKeys)+2)
+		s.packOrPutOff(p)
+	}
+}
+
+// HasOffered is false if PackIdly has nothing to do.
+func (s *Store) HasOffered() bool { return s.offered != nil }
+
+// PackIdly packs a few of the keys that the latest grant has offered, in about the time that a short call takes.
+// It is for a thread that has nothing else to do, and need never be called.
+func (s *Store) PackIdly() {
+	if s.allowance = s.config.Slice; s.offered != nil && !s.packSome(s.offered, max(s.config.Slice/packWork, 1)) {
+		s.offered = nil
+	}
+}
+
+// packOrPutOff packs whole records, and has Work go on if the allowance is not enough.
+func (s *Store) packOrPutOff(p *packing) {
+	if more := s.packSome(p, maxRecordKeys); more && !p.behind {
+		p.behind, s.behind = true, append(s.behind, p)
+	}
+}
+
+// packSome packs records until the allowance is used up, and at most so many keys of one. It reports whether there are more.
+func (s *Store) packSome(p *packing, most int) (more bool) {
 	h := p.holding
 	if h == nil { // it has ended
-		return
+		return false
 	}
 	var done []loss
 	at, _ := h.calls(p.last, p.last)
 	for left := s.allowance; at < len(h.records) && h.records[at].call < p.floor; at++ {
-		r := h.records[at]
-		if r.form == Keys && left <= 0 {
-			if !p.behind {
-				p.behind, s.behind = true, append(s.behind, p)
+		if r := h.records[at]; r.form == Keys {
+			if more = left <= 0; more || !s.packLast(r, most) {
+				break
 			}
-			break
-		}
-		if r.form == Keys {
-			if !s.packRecord(r) {
+			if more = len(s.keys) < r.keys.len(); more {
+				p.last, h.gainsFrom = r.call, max(h.gainsFrom, r.added+1)
+				s.replaceKeys(r, s.keys, r.keys.slice(0, r.keys.len()-len(s.keys)), 0)
 				break
 			}
 			done, left = append(done, loss{record: r}), left-packWork*(r.keys.len()+1)
 		}
-		p.last = r.call
+		p.last = h.records[at].call
 	}
 	if len(done) > 0 {
 		s.remove(h, done)
-		s.countUncoarsenable(h)
 		s.allowance = 0
 	}
+	s.countUncoarsenable(h)
+	return more
 }
 
-// packRecord adds the keys of r to its holding's pack, unless memory is full. It also refuses a key that is there already, which takes a faulty client.
-func (s *Store) packRecord(r *record) bool {
-	p := r.holding.packing
-	if s.keys = r.keys.appendTo(s.keys[:0]); !s.admits(packRoom, 0) {
+// packLast adds the last keys of r, up to so many, to its holding's pack, and leaves them in s.keys. Keys above all that are packed go together, which is quicker.
+// It refuses if memory is full. It also refuses a key that is there already, which takes a faulty client.
+func (s *Store) packLast(r *record, most int) bool {
+	p, last := r.holding.packing, r.keys
+	if last.len() > most && !p.set.In(r.mode).Precedes(r.span.Lo) {
+		last = last.slice(last.len()-most, last.len())
+	}
+	if s.keys = last.appendTo(s.keys[:0]); !s.admits(packRoom, 0) {
 		return false
 	}
 	if r.doubled {
@@ -209,7 +242,7 @@ func (s *Store) packRecord(r *record) bool {
 	}
 	p.note(r.call, r.since)
 	inOtherPack := p.set.Insert(r.mode, s.keys, r.call)
-	s.notePacked(p, r.mode, r.span, inOtherPack)
+	s.notePacked(p, r.mode, boundsOf(s.keys), inOtherPack)
 	pack := p.packs[r.mode.Index()]
 	pack.doubled = pack.doubled || r.doubled
 	return true

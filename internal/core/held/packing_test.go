@@ -2,6 +2,8 @@ package held
 
 import (
 	"math"
+	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -38,6 +40,49 @@ func TestScatteredKeysTakeFewBytes(t *testing.T) {
 			must(t, r.Bytes() <= most*rows, "keys of kind %s in calls of %d take %d bytes", kind, callSize, r.Bytes())
 		}
 	}
+}
+
+func TestIdleTimeLeavesAGrantNothingToPack(t *testing.T) {
+	const rows, callSize = 30_000, 1000
+	r := newRig(plenty, Limits{Budget: mostEntries})
+	b := r.Begin()
+	r.settle(t, b, exclusive, workload.Bytes16, rows, callSize)
+	h := b.Holding(testTable)
+	packedKeys := func() int {
+		entries, _ := h.packing.set.Count(exclusive)
+		return entries
+	}
+	for r.HasOffered() {
+		had := packedKeys()
+		r.PackIdly()
+		must(t, packedKeys()-had <= 2*defaultSlice/packWork, "one slice packs %d keys", packedKeys()-had)
+		checkHolding(t, h)
+	}
+	must(t, packedKeys() == rows-callSize, "idle time has packed %d keys", packedKeys())
+	r.lock(b, exclusive, scattered(workload.Bytes16, rows, callSize)...)
+	must(t, packedKeys() == rows-callSize && r.HasOffered(), "after the next grant %d keys are packed", packedKeys())
+}
+
+func TestAScatteredSettlementLeavesLittleGarbage(t *testing.T) {
+	const rows, callSize = 300_000, 1000
+	var calls [][]keyspace.Key
+	for from := 0; from < rows; from += callSize {
+		calls = append(calls, scattered(workload.Text36, from, callSize))
+	}
+	r := newRig(plenty, Limits{Budget: rows})
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // a collection empties the pools
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	b := r.Begin()
+	for _, keys := range calls {
+		r.lock(b, exclusive, keys...)
+		finishWork(r.Store)
+	}
+	runtime.ReadMemStats(&after)
+	// It is 75 bytes, and more under the race detector, whose pools drop a quarter.
+	bytes := (after.TotalAlloc - before.TotalAlloc) / rows
+	t.Log(bytes)
+	must(t, bytes < 280, "it allocates %d bytes for each key", bytes)
 }
 
 func TestPackedLocksAreLongWhenRecordsWouldBe(t *testing.T) {

@@ -28,9 +28,11 @@ func pop[T any](list *[]T) (last T) {
 	return last
 }
 
+const mostKept = 64
+
 // emptied keeps the space of a short list for its next use.
 func emptied[T any](list []T) []T {
-	if cap(list) > 64 {
+	if cap(list) > mostKept {
 		return nil
 	}
 	clear(list)

@@ -209,10 +209,12 @@ func (s *Store) free(r *record) (bytes int64) {
 		r.holding.dead[r.mode.Index()]--
 	}
 	r.own = node{}
-	if r.holding.imaged || !s.spareRecords.put(r) {
+	mayBeRead := r.added < r.holding.imagedAt
+	if !mayBeRead {
+		r.keys.empty()
+	}
+	if mayBeRead || !s.spareRecords.put(r) {
 		s.points.records.remove(r.id)
-	} else {
-		r.keys.words, r.keys.keys = emptied(r.keys.words[:0]), emptied(r.keys.keys)
 	}
 	s.freeing -= int64(r.bytes)
 	return int64(r.bytes)
@@ -296,16 +298,21 @@ func (h *Holding) position(r *record) int {
 // replace puts a record with fewer keys, or a range with another weight, in the place of the one that l is of.
 // That takes over its id and its kind of index. So the keys that stay are not hashed again, and never pile up as runs.
 func (s *Store) replace(l loss, absorbed int64) {
-	r, h := l.record, l.record.holding
+	var rest keyList
+	rest.set(l.rest)
+	s.replaceKeys(l.record, l.gone, rest, absorbed)
+}
+
+func (s *Store) replaceKeys(r *record, gone []keyspace.Key, rest keyList, absorbed int64) {
+	h := r.holding
 	r.leaveTrees()
 	fresh := new(*r)
 	r.dead, r.own, fresh.absorbed = true, node{}, absorbed
 	if r.form == Keys {
-		fresh.span, fresh.keys = boundsOf(l.rest), keyList{}
-		fresh.keys.set(l.rest)
+		fresh.span, fresh.keys = keyspace.Range{Lo: rest.at(0), Hi: rest.at(rest.len() - 1)}, rest
 	}
-	for i := 0; r.place == hashed && i < len(l.gone); i++ {
-		s.points.removeHash(r, r.table.hash(l.gone[i]))
+	for i := 0; r.place == hashed && i < len(gone); i++ {
+		s.points.removeHash(r, r.table.hash(gone[i]))
 	}
 	if r.piled {
 		s.unhashed = append(s.unhashed, fresh)

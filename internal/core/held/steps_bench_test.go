@@ -1,6 +1,7 @@
 package held
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -94,11 +95,19 @@ func BenchmarkLongestSteps(b *testing.B) {
 				for range b.N {
 					r := newRig(plenty, Limits{Budget: keyspace.MostBudget, Least: keyspace.LeastBudget})
 					step := c.prepare(scene{r, r.Begin(), kind})
-					began := time.Now()
-					step()
-					b.ReportMetric(time.Since(began).Seconds()*1000, "step-ms")
+					runtime.GC() // or the step would help to collect what its preparation has left
+					b.ReportMetric(timedStep(step).Seconds()*1000, "step-ms")
 				}
 			})
 		}
 	}
+}
+
+// timedStep has a name, so that a profile can be narrowed to it.
+//
+//go:noinline
+func timedStep(step func()) time.Duration {
+	began := time.Now()
+	step()
+	return time.Since(began)
 }

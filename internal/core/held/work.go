@@ -36,7 +36,7 @@ func (s *Store) Work() (more bool) {
 	for len(s.behind) > 0 && s.allowance > 0 {
 		p := pop(&s.behind)
 		p.behind = false
-		s.packSome(p)
+		s.packOrPutOff(p)
 	}
 	for len(s.unhashed) > 0 && s.allowance > 0 {
 		if r := pop(&s.unhashed); r.piled && r.held() {

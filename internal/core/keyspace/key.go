@@ -13,6 +13,7 @@ import (
 	"math/bits"
 	"strconv"
 	"strings"
+	"unsafe"
 )
 
 // MaxKeyLen is the length of the longest key, in bytes, as the contract has it. MySQL's indexes allow 3,072, and an encoding adds some.
@@ -37,7 +38,10 @@ func Word(w uint64) Key { return Key{head: w} }
 // Bytes returns the key made of a copy of b.
 func Bytes(b []byte) Key {
 	if len(b) > 8 {
-		return Key{binary.BigEndian.Uint64(b), "\x09" + string(b[8:])} // beside a constant, the conversion makes no copy of its own
+		rest := make([]byte, len(b)-7) // to join two strings takes twice as long
+		copy(rest, b[7:])
+		rest[0] = 9
+		return Key{binary.BigEndian.Uint64(b), unsafe.String(&rest[0], len(rest))}
 	}
 	var head [8]byte
 	n := copy(head[:], b)
@@ -56,10 +60,10 @@ func (k Key) Int() (int64, bool) { return int64(k.head ^ signBit), k.rest == "" 
 
 // Len returns the length of k in bytes.
 func (k Key) Len() int {
-	switch {
-	case k.rest == "":
+	switch len(k.rest) { // to read a long key's first byte would miss the cache
+	case 0:
 		return 8
-	case k.rest[0] < 8:
+	case 1:
 		return int(k.rest[0])
 	}
 	return 7 + len(k.rest)

@@ -10,6 +10,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/spare"
+	"rowlock/internal/poison"
 )
 
 // A group is the keys between two fences of a tree. Those that it was built with are in its leaves, and later ones in its inbox.
@@ -30,6 +32,7 @@ type group struct {
 	bytes       int
 	queued      bool // in Tree.due
 	shared      bool // an image or a rebuild may be reading its leaves and its inbox, so it must copy those before it changes them
+	readers     int  // the images that have been taken of it, and the rebuilds under way. While there are any, none of its bytes are used again
 }
 
 // A filter is a Bloom filter that keeps a key's four bits in one word.
@@ -55,16 +58,17 @@ func (f filter) mayHave(hash uint64) bool { return ^*f.word(hash)&maskOf(hash) =
 
 // newGroup packs ascending entries. Its inbox gets room for an eighth to a quarter as many: more would take memory, and less time.
 // The share is drawn at random, or all groups would be due together.
-func (c config) newGroup(entries []entry) *group {
+func (c config) newGroup(entries []entry, pause func()) *group {
 	n := len(entries)
 	g := &group{built: n, room: max(n/8+int(keyspace.Mix(wordOf(entries[n-1].key))%uint64(n/8+1)), c.leafKeys)}
 	g.filter, g.recent = newFilter(8*n), newFilter(4*g.room)
-	for _, e := range entries {
-		g.filter.add(c.hash(e.key))
-	}
 	leaves, bounds := make([]leaf, 0, LeafKeys), make([]keyspace.Key, 0, LeafKeys)
 	for ; len(entries) > 0; entries = entries[leaves[len(leaves)-1].n:] {
 		leaves, bounds = append(leaves, pack(entries, c.leafKeys)), append(bounds, keyspace.Bytes(entries[0].key))
+		for _, e := range entries[:leaves[len(leaves)-1].n] {
+			g.filter.add(c.hash(e.key))
+		}
+		pause()
 	}
 	g.leaves, g.leavesTo = slices.Clone(leaves), 1<<64-1
 	g.fences.replace(0, 0, bounds)
@@ -117,9 +121,40 @@ func entriesOf(inbox []byte, last uint64) iter.Seq[entry] {
 
 func (g *group) setInbox(inbox []byte) { g.inbox, g.bytes = inbox, g.bytes+cap(inbox)-cap(g.inbox) }
 
+// growInbox makes room for e, and for a quarter of what the inbox is to get. By append's smaller steps it would be copied a dozen times.
+func (g *group) growInbox(e entry) {
+	old, quarter := g.inbox, min(g.room*(len(g.inbox)+len(e.key))/(g.added+1), inboxBytes)/4
+	g.setInbox(append(spareBytes.Get(len(old)+max(quarter, len(old)/4, e.mostBytes())), old...))
+	if g.readers == 0 {
+		recycle(old)
+	}
+}
+
+// mostBytes is for an inbox.
+func (e entry) mostBytes() int { return binary.MaxVarintLen16 + len(e.key) + binary.MaxVarintLen64 }
+
+// spareBytes has those of leaves and inboxes. A key is packed anew some six times while its tree grows.
+var spareBytes spare.Slices[byte]
+
+func recycle(unused []byte) {
+	poison.Bytes(unused)
+	spareBytes.Put(unused)
+}
+
+// end empties a group that has been replaced, since Tree.due may still point to it.
+func (g *group) end() {
+	if g.readers == 0 {
+		recycle(g.inbox)
+		for i := range g.leaves {
+			recycle(g.leaves[i].data)
+		}
+	}
+	*g = group{}
+}
+
 // share returns a copy of g that stays as it is.
 func (g *group) share() group {
-	g.shared = true
+	g.shared, g.readers = true, g.readers+1
 	return *g
 }
 
@@ -137,6 +172,9 @@ func (g *group) add(e entry, hash uint64) {
 	}
 	g.filter.add(hash)
 	g.recent.add(hash)
+	if cap(g.inbox)-len(g.inbox) < e.mostBytes() {
+		g.growInbox(e)
+	}
 	g.setInbox(appendEntry(g.inbox, e))
 	g.added, g.inboxTo = g.added+1, max(g.inboxTo, e.call)
 }
@@ -168,8 +206,9 @@ func (g *group) find(l *leaf, key []byte, hash uint64) (call uint64, after int, 
 	if !g.recent.mayHave(hash) {
 		return 0, at, false
 	}
+	word := wordOf(key)
 	for e := range entriesOf(g.inbox, g.inboxTo) {
-		if bytes.Equal(e.key, key) {
+		if wordOf(e.key) == word && bytes.Equal(e.key, key) {
 			return e.call, at, true
 		}
 	}
@@ -204,23 +243,29 @@ type query struct {
 	first, last uint64
 }
 
+// inInbox appends the entries that q asks for, or only the first, in the order of a scan. One comparison of words turns down nearly all others.
+func (g *group) inInbox(found []entry, q query, step int, onlyFirst bool) []entry {
+	lo, hi := wordOf(q.lo), wordOf(q.hi)
+	for e := range entriesOf(g.inbox, min(q.last, g.inboxTo)) {
+		word := wordOf(e.key)
+		switch {
+		case word-lo > hi-lo || e.call < q.first || bytes.Compare(e.key, q.lo) < 0 || bytes.Compare(e.key, q.hi) > 0:
+		case !onlyFirst:
+			found = append(found, e)
+		case step > 0:
+			found, q.hi, hi = append(found[:0], e), e.key, word
+		default:
+			found, q.lo, lo = append(found[:0], e), e.key, word
+		}
+	}
+	slices.SortFunc(found, func(a, b entry) int { return step * byKey(a, b) })
+	return found
+}
+
 // scan yields the keys of g that q asks for, ascending, or with a step of -1 descending.
 func (g *group) scan(q *query, step int, yield func(keyspace.Key, uint64) bool) bool {
 	// Most scans stop at the first key. So only the first of the inbox is found at once, and the rest when that has been yielded.
-	before := func(a, b entry) int { return step * byKey(a, b) }
-	inInbox := func(yield func(entry) bool) {
-		for e := range entriesOf(g.inbox, min(q.last, g.inboxTo)) {
-			if e.call >= q.first && byKey(entry{key: q.lo}, e) <= 0 && byKey(e, entry{key: q.hi}) <= 0 && !yield(e) {
-				return
-			}
-		}
-	}
-	fresh, sorted := make([]entry, 0, 1), false
-	for e := range inInbox {
-		if len(fresh) == 0 || before(e, fresh[0]) < 0 {
-			fresh = append(fresh[:0], e)
-		}
-	}
+	fresh, sorted := g.inInbox(make([]entry, 0, 1), *q, step, true), false
 	var next keyspace.Key
 	if len(fresh) > 0 {
 		next = keyspace.Bytes(fresh[0].key)
@@ -231,7 +276,7 @@ func (g *group) scan(q *query, step int, yield func(keyspace.Key, uint64) bool) 
 				return false
 			}
 			if !sorted {
-				fresh, sorted = slices.SortedFunc(inInbox, before), true
+				fresh, sorted = g.inInbox(nil, *q, step, false), true
 			}
 			if fresh = fresh[1:]; len(fresh) > 0 {
 				next = keyspace.Bytes(fresh[0].key)

@@ -31,7 +31,7 @@ func (t *Tree) Image() *Image {
 func (m *Image) Next() (piece []byte) {
 	for n := len(m.groups); len(m.pieces) == 0 && n > 0; n-- {
 		s := getScratch()
-		for entries := range m.parts(s.unpack(m.groups[n-1:]), pieceBytes) {
+		for entries := range m.parts(s.unpack(m.groups[n-1:], noPause), pieceBytes) {
 			piece := make([]byte, 0, len(entries)*(len(entries[0].key)+5))
 			for _, e := range entries {
 				if piece = appendEntry(piece, e); len(piece) > 3*pieceBytes/2 { // its keys are longer than the others
@@ -77,7 +77,7 @@ func (s *Set) Load(mode keyspace.Mode, piece []byte) (l Loaded, ok bool) {
 		read.entries, l.LastCall, piece = append(read.entries, e), max(l.LastCall, call), piece[start+int(length)+size:]
 	}
 	entries := read.entries
-	if len(entries) == 0 || !t.precedes(keyspace.Bytes(entries[0].key)) {
+	if len(entries) == 0 || !t.Precedes(keyspace.Bytes(entries[0].key)) {
 		return l, false
 	}
 	l.Span = keyspace.Range{Lo: keyspace.Bytes(entries[0].key), Hi: keyspace.Bytes(entries[len(entries)-1].key)}

@@ -24,7 +24,7 @@ func byKey(a, b entry) int {
 	return bytes.Compare(a.key, b.key)
 }
 
-// A leaf is ascending entries of one width, so a search decodes nothing. Its data is 8 spare bytes, the prefix of all keys, and for each:
+// A leaf is ascending entries of one width, so a search decodes nothing. Its data is a margin of 8 bytes, the prefix of all keys, and for each:
 //
 //	word     the next 8 bytes of the key, as a number, less base
 //	tail     the rest of the key, padded with zeros
@@ -44,8 +44,8 @@ type leaf struct {
 	wordSize, lengthSize, callSize uint8
 }
 
-// The spare bytes let any number be read as the 8 bytes that end with it. The bound on bytes limits what one long key wastes.
-const spare, leafBytes = 8, 8192
+// The margin lets any number be read as the 8 bytes that end with it. The bound on bytes limits what one long key wastes.
+const margin, leafBytes = 8, 8192
 
 // A prefix costs a search one more cache miss. The base does as well for a short one.
 const shortestPrefix = 5
@@ -72,7 +72,7 @@ func pack(entries []entry, most int) leaf {
 	}
 	var data []byte
 	if n < len(entries) && n > 16 {
-		data = slices.Grow(data, l.offset(n*7/8))
+		data = spareBytes.Get(l.offset(n * 7 / 8))
 		n = min(n, (cap(data)-l.offset(0))/max(l.stride(), 1))
 		l = layOut(entries[:n])
 	}
@@ -100,7 +100,7 @@ func layOut(entries []entry) leaf {
 }
 
 func (l *leaf) stride() int      { return int(l.wordSize+l.lengthSize+l.callSize) + int(l.tail) }
-func (l *leaf) offset(i int) int { return spare + int(l.prefix) + i*l.stride() }
+func (l *leaf) offset(i int) int { return margin + int(l.prefix) + i*l.stride() }
 
 // number reads one that ends at a position.
 func (l *leaf) number(end int, size uint8) uint64 {
@@ -119,7 +119,7 @@ func (l *leaf) length(i int) int {
 func (l *leaf) appendKey(b []byte, i int) []byte {
 	end, tail := len(b)+l.length(i), l.offset(i)+int(l.wordSize)
 	if l.prefix > 0 {
-		b = append(b, l.data[spare:spare+l.prefix]...)
+		b = append(b, l.data[margin:margin+l.prefix]...)
 	}
 	if b = binary.BigEndian.AppendUint64(b, l.base+l.number(tail, l.wordSize)); l.tail > 0 {
 		b = append(b, l.data[tail:tail+int(l.tail)]...)
@@ -148,12 +148,12 @@ func (l *leaf) write(entries []entry) {
 		binary.BigEndian.PutUint64(b[l.wordSize:], wordOf(rest)-l.base)
 		end -= stride
 	}
-	copy(l.data[spare:], entries[0].key[:l.prefix])
+	copy(l.data[margin:], entries[0].key[:l.prefix])
 }
 
 // seek returns the first position whose key is not below k.
 func (l *leaf) seek(k []byte) (at int, found bool) {
-	switch order := bytes.Compare(k[:min(len(k), int(l.prefix))], l.data[spare:spare+l.prefix]); {
+	switch order := bytes.Compare(k[:min(len(k), int(l.prefix))], l.data[margin:margin+l.prefix]); {
 	case order > 0:
 		return int(l.n), false
 	case order < 0 || wordOf(k[l.prefix:]) < l.base:

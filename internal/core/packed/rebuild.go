@@ -50,14 +50,17 @@ func (t *Tree) rebuild(at int) *Rebuild {
 	return r
 }
 
-// Run does the work. It may run in another goroutine than the set's.
-func (r *Rebuild) Run() {
+// Run does the work. It may run in another goroutine than the set's. It calls pause every few microseconds, which may let others have the core.
+func (r *Rebuild) Run(pause func()) {
 	s := getScratch()
 	defer scratches.Put(s)
-	for entries := range r.parts(s.unpack(r.copies), groupBytes) {
-		r.made = append(r.made, r.newGroup(entries))
+	for entries := range r.parts(s.unpack(r.copies, pause), groupBytes) {
+		r.made = append(r.made, r.newGroup(entries, pause))
 	}
 }
+
+// noPause is for work that others wait for.
+func noPause() {}
 
 // parts divides entries evenly, so that a part has no more than a group takes, and about so many bytes at most.
 func (c config) parts(entries []entry, most int) iter.Seq[[]entry] {
@@ -72,6 +75,9 @@ func (c config) parts(entries []entry, most int) iter.Seq[[]entry] {
 // Finish puts what Run has made into the set, with the keys that have come meanwhile. After any other change, the rebuild is due again.
 func (r *Rebuild) Finish() {
 	t := r.tree
+	for _, g := range r.groups {
+		g.readers--
+	}
 	at := slices.Index(t.groups, r.groups[0])
 	for i, g := range r.groups {
 		if at < 0 || at+i >= len(t.groups) || t.groups[at+i] != g || g.version != r.copies[i].version {
@@ -84,7 +90,7 @@ func (r *Rebuild) Finish() {
 		for e := range entriesOf(g.inbox[len(r.copies[i].inbox):], g.inboxTo) {
 			t.add([]keyspace.Key{keyspace.Bytes(e.key)}, e.call)
 		}
-		*g = group{} // Tree.due may still point to it
+		g.end()
 	}
 }
 
@@ -142,7 +148,7 @@ func (s *scratch) sortInto(sorted, entries []entry) {
 }
 
 // unpack returns the live entries of some groups in a row, in order.
-func (s *scratch) unpack(groups []group) []entry {
+func (s *scratch) unpack(groups []group, pause func()) []entry {
 	s.entries = s.entries[:0]
 	for _, g := range groups {
 		s.entries = slices.AppendSeq(s.entries, entriesOf(g.inbox, g.inboxTo))
@@ -153,6 +159,7 @@ func (s *scratch) unpack(groups []group) []entry {
 	fresh := s.fresh
 	for _, g := range groups {
 		for li := range g.leaves {
+			pause()
 			for l, i := &g.leaves[li], 0; i < int(l.n); i++ {
 				call, start := l.call(i), len(s.space)
 				if call > g.leavesTo || l.isDeleted(i) {

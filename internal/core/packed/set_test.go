@@ -113,7 +113,7 @@ func (m *model) other(t *rapid.T) {
 	case 4, 5:
 		if r := m.set.NextRebuild(); r != nil {
 			m.begun = append(m.begun, r)
-			m.running.Go(r.Run)
+			m.running.Go(func() { r.Run(noPause) })
 		}
 	default:
 		m.running.Wait()
@@ -152,7 +152,7 @@ func (m *model) move(t *rapid.T) {
 
 func (m *model) rebuildAll(t *rapid.T) {
 	for r := m.set.NextRebuild(); r != nil; r = m.set.NextRebuild() {
-		r.Run()
+		r.Run(noPause)
 		r.Finish()
 	}
 	for i := range m.set.trees {

@@ -147,8 +147,8 @@ func (t *Tree) Sample(keys []keyspace.Key, n int) []keyspace.Key {
 	return keys
 }
 
-// precedes reports whether k is above all keys that t has ever had.
-func (t *Tree) precedes(k keyspace.Key) bool { return len(t.groups) == 0 || t.top.Less(k) }
+// Precedes reports whether k is above all keys that t has ever had.
+func (t *Tree) Precedes(k keyspace.Key) bool { return len(t.groups) == 0 || t.top.Less(k) }
 
 // noteChange must follow each change to a group, which had so many bytes.
 func (t *Tree) noteChange(g *group, had int) {
@@ -160,12 +160,12 @@ func (t *Tree) noteChange(g *group, had int) {
 // append makes a group of ascending entries that t precedes.
 func (t *Tree) append(entries []entry) {
 	t.top = keyspace.Bytes(entries[len(entries)-1].key)
-	t.replace(len(t.groups), len(t.groups), []*group{t.newGroup(entries)})
+	t.replace(len(t.groups), len(t.groups), []*group{t.newGroup(entries, noPause)})
 }
 
 // add puts ascending keys into the inboxes. Many that follow all others become a group at once, so ascending keys are packed only once.
 func (t *Tree) add(keys []keyspace.Key, call uint64) {
-	if len(t.groups) == 0 || len(keys) >= t.groupKeys()/8 && t.precedes(keys[0]) {
+	if len(t.groups) == 0 || len(keys) >= t.groupKeys()/8 && t.Precedes(keys[0]) {
 		s := getScratch()
 		defer scratches.Put(s)
 		t.append(s.of(keys, call))
@@ -194,7 +194,7 @@ func (t *Tree) add(keys []keyspace.Key, call uint64) {
 	for _, g := range overdue { // whoever is to run the rebuilds has fallen behind
 		if at := slices.Index(t.groups, g); at >= 0 {
 			r := t.rebuild(at)
-			r.Run()
+			r.Run(noPause)
 			r.Finish()
 		}
 	}

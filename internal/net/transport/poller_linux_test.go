@@ -110,3 +110,32 @@ func TestAPollerIsBusyOnlySinceItsLineWasLastEmpty(t *testing.T) {
 	client.Close()
 	<-since
 }
+
+func TestEndlessIdleWorkIsDoneBetweenMessages(t *testing.T) {
+	p := NewPoller()
+	client, server := pair(t)
+	ping := func() {
+		client.Queue(&wire.Request{Op: wire.Op_PING})
+		client.Flush()
+	}
+	handled, sent := 0, 1 // these belong to the Poller's thread
+	p.WhenIdle(func(clock.Time) bool {
+		if handled == sent {
+			sent++
+			ping()
+		}
+		return true
+	})
+	ping()
+	errEnough := errors.New("the third message has come")
+	err := p.Each(server, new(Share), func([]byte) error {
+		if handled++; handled == 3 {
+			return errEnough
+		}
+		return nil
+	})
+	p.Close()
+	if !errors.Is(err, errEnough) {
+		t.Error(err)
+	}
+}

@@ -2,7 +2,11 @@
 
 package transport
 
-import "time"
+import (
+	"time"
+
+	"rowlock/internal/clock"
+)
 
 // A Poller does nothing on this system: each connection is read by its own goroutine, and written by another.
 type Poller struct{}
@@ -35,3 +39,9 @@ func (acks) keepDelayed(uintptr) {}
 
 // Spin does nothing here.
 func (p *Poller) Spin(time.Duration) {}
+
+// WhenIdle does nothing here.
+func (p *Poller) WhenIdle(func(clock.Time) bool) {}
+
+// GiveWay does nothing here.
+func GiveWay(clock.Time) bool { return false }

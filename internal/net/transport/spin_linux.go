@@ -48,3 +48,12 @@ func giveWay() (now clock.Time) {
 	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 	return clock.Now()
 }
+
+// GiveWay is for background work. It lets such a thread run, and reports whether cores stand idle. If none do, it keeps its core: it would wait long for another.
+func GiveWay(now clock.Time) bool {
+	if !idleCores.areEnough(now) {
+		return false
+	}
+	giveWay()
+	return true
+}

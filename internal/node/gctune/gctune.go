@@ -2,7 +2,7 @@
 // collected too often, and a large one wastes gigabytes.
 //
 // After each collection it allows 16 MiB of garbage, or 40% of the heap if that is more. A node allows up to 256 MiB under pressure,
-// or while it has much to mark or that grows quickly. GOGC and GOMEMLIMIT, if they are set, override all this.
+// while it has much to mark or that grows quickly, or while it allocates quickly. GOGC and GOMEMLIMIT, if they are set, override all this.
 package gctune
 
 import (
@@ -11,11 +11,16 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
+	"time"
+
+	"rowlock/internal/clock"
 )
 
 const (
 	usualGarbage    = 16 << 20
 	pressureGarbage = 256 << 20
+	// leastInterval keeps collections out of the p99. Each slows every request for about 5 ms, and a transaction can meet those of several nodes.
+	leastInterval = 3 * time.Second
 	// smallHeap is collected so soon that doing it less often would gain nothing.
 	smallHeap = 32 << 20
 
@@ -33,6 +38,9 @@ var tuning, overloaded, limiting atomic.Bool
 
 // marked is how much of the heap had pointers when it was last tuned.
 var marked atomic.Int64
+
+// asked is the clock.Time at which garbageFor was last called, and allocated all bytes until then.
+var asked, allocated atomic.Int64
 
 // Start tunes the collector for as long as the process lasts.
 func Start(lockMemory int64) {
@@ -84,5 +92,12 @@ func tune() {
 	} else if toMark > smallHeap {
 		garbage = pressureGarbage // as with thousands of waiting calls. To mark those every second would show in everybody's p99
 	}
-	debug.SetGCPercent(int(max(100*min(garbage, most)/live, 40)))
+	debug.SetGCPercent(int(max(100*min(max(garbage, garbageFor(leastInterval)), most)/live, 40)))
+}
+
+// garbageFor returns how much the process allocates in some time, at its rate since it was last asked, up to pressureGarbage.
+func garbageFor(d time.Duration) int64 {
+	now, all := clock.Now(), read("/gc/heap/allocs:bytes")
+	then, bytes := clock.Time(asked.Swap(int64(now))), all-allocated.Swap(all)
+	return int64(min(float64(bytes)*d.Seconds()/max(now.Sub(then), 1).Seconds(), pressureGarbage))
 }

@@ -3,6 +3,9 @@ package gctune
 import (
 	"runtime"
 	"testing"
+	"time"
+
+	"rowlock/internal/clock"
 )
 
 func TestAnOverloadPutsOffTheVeryNextCollection(t *testing.T) {
@@ -27,5 +30,24 @@ func TestAHeapOfPointersIsLeftAloneOnlyWhileItGrows(t *testing.T) {
 	defer runtime.KeepAlive(make([]*int, smallHeap*3/4/8))
 	if grown, settled := allowsMuch(), allowsMuch(); !grown || settled {
 		t.Errorf("it allows much garbage after the heap has grown: %t; and after it has stopped: %t", grown, settled)
+	}
+}
+
+var sink []byte
+
+func TestAProcessThatAllocatesQuicklyIsCollectedSeldom(t *testing.T) {
+	defer runtime.KeepAlive(make([]byte, smallHeap))
+	runtime.GC()
+	for _, isQuick := range []bool{true, false} {
+		tune()
+		asked.Store(int64(clock.Now().Add(-time.Second)))
+		if isQuick {
+			sink = make([]byte, 4*usualGarbage)
+			sink = nil
+		}
+		tune()
+		if garbage := read("/gc/heap/goal:bytes") - LiveHeap(); garbage > 4*usualGarbage != isQuick {
+			t.Errorf("it allocates quickly: %t; it allows %d MiB of garbage", isQuick, garbage>>20)
+		}
 	}
 }

@@ -48,12 +48,31 @@ func (s *Server) workAWhile() (due, now clock.Time) {
 		s.owner.Work(now)
 		if now = clock.Now(); now.Sub(wrote) >= longestTurn/2 {
 			s.unwritten.write()
-			runtime.Gosched()
+			if !transport.GiveWay(now) { // with cores to spare, Gosched would only wake a thread that has nothing to do
+				runtime.Gosched()
+			}
 			now = clock.Now()
 			wrote = now
 		}
 	}
 	return due, now
+}
+
+// workIdly is for the poller, when it has nothing to read.
+func (s *Server) workIdly(now clock.Time) (any bool) {
+	defer endOnPanic()
+	defer s.unwritten.write()
+	return s.owner.WorkIdly(now)
+}
+
+// giveWay is owner.Config.GiveWay. Linux often puts the working thread on the poller's core though others are idle, and every request
+// would then wait for a millisecond of work. See journal/bystanders-of-a-scattered-settlement.md.
+func (s *Server) giveWay() {
+	const every = 20 * time.Microsecond // about a short request's turn, and fifty times what it costs if nobody wants the core
+	if now := clock.Now(); now.Sub(s.gaveWay) >= every {
+		transport.GiveWay(now)
+		s.gaveWay = clock.Now()
+	}
 }
 
 // between is owner.Config.Between. It yields by the clock, since on a busy core that takes far longer than a slice, and clients wait for the shard.

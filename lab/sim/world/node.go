@@ -8,6 +8,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/held"
+	"rowlock/internal/core/keyspace"
 	"rowlock/internal/core/lease"
 	"rowlock/internal/core/owner"
 	"rowlock/internal/net/wire"
@@ -73,6 +74,9 @@ func (w *World) startNode(machine int) {
 
 // step follows each event.
 func (n *Node) step() {
+	if isIdle := keyspace.Mix(uint64(n.Clock()))%2 == 0; isIdle && n.Owner.WorkIdly(n.Clock()) {
+		n.Touch()
+	}
 	n.world.observer.NodeStepped(n)
 	n.touched, n.Reordering = 0, false
 	if due := max(n.grantee.Due(), n.Clock()); n.incarnation != nil && (n.askAt == 0 || due < n.askAt) {
