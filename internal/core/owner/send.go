@@ -36,6 +36,8 @@ const (
 	batchBytes = 32 << 10
 	// A window carries 500 MB a second between zones. Once it has all its batches, further changes share the next.
 	windowBytes, windowBatches = 512 << 10, 64
+	// fewBatches let one be on its way while a disk commits the other.
+	fewBatches = 2
 
 	probeEvery = wire.LongAfter / 2
 	// An idle copy of mirrored branches is asked now and then whether it is still there.
@@ -53,14 +55,21 @@ const (
 func (s *shard) pump() {
 	var due clock.Time
 	for _, st := range s.streams {
-		if st.hasRoom() && (len(st.queue) > 0 || st.owesBatch) {
+		if st.hasRoom() && (s.hasBatch(st) || st.owesBatch) {
 			s.send(st, s.nextBatch(st))
 		}
-		if due = earlier(due, st.lookAt); st.hasRoom() && (len(st.queue) > 0 || st.hasToFill()) {
+		if due = earlier(due, st.lookAt); st.hasRoom() && (s.hasBatch(st) || st.hasToFill()) {
 			due = s.now
 		}
 	}
 	s.tendBy(due)
+}
+
+// hasBatch reports whether what is queued is to leave now. Prepared branches make many small changes, and a batch for each would
+// overload a node that is behind. So those share the next batch while fewBatches are unanswered.
+func (s *shard) hasBatch(st *stream) bool {
+	mayShare := len(s.names) > 0 && len(st.batches) >= fewBatches && st.charged-st.bytes < batchBytes/4
+	return len(st.queue) > 0 && !mayShare
 }
 
 func (st *stream) hasRoom() bool {
