@@ -2,6 +2,7 @@ package server
 
 import (
 	"net"
+	"runtime"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/owner"
@@ -20,14 +21,51 @@ func (s *Server) BeginMove(shard int) {
 	s.Each(func(o *owner.Owner, now clock.Time) { o.BeginMove(shard, now) })
 }
 
-// Poll implements streams.Server. The connection takes turns with the callers, so a large copy cannot keep them waiting.
+// streamPollers read the streams apart from the clients. A prepared payment gives a node about as much work with batches, and again with
+// their answers, as with its requests. One thread for all three could not carry 10,000 a second (journal/many-prepared-payments.md).
+type streamPollers struct{ batches, acks *transport.Poller }
+
+// coresForStreams leaves one beside the three pollers. With fewer, they would take the cores from one another in the middle of a step.
+const coresForStreams = 4
+
+// newStreamPollers returns the clients' poller for both, if the node has few cores.
+func newStreamPollers(clients *transport.Poller) streamPollers {
+	if runtime.GOMAXPROCS(0) < coresForStreams {
+		return streamPollers{clients, clients}
+	}
+	return streamPollers{transport.NewPoller(), transport.NewPoller()}
+}
+
+func (p streamPollers) close(clients *transport.Poller) {
+	if p.batches != clients {
+		p.batches.Close()
+		p.acks.Close()
+	}
+}
+
+// Poll implements streams.Server.
 func (s *Server) Poll(conn *transport.Conn, handle func([]byte) error) error {
+	return s.poll(s.poller, conn, handle)
+}
+
+// PollBatches implements streams.Server.
+func (s *Server) PollBatches(conn *transport.Conn, handle func([]byte) error) error {
+	return s.poll(s.streams.batches, conn, handle)
+}
+
+// PollAcks implements streams.Server.
+func (s *Server) PollAcks(conn *transport.Conn, handle func([]byte) error) error {
+	return s.poll(s.streams.acks, conn, handle)
+}
+
+// poll has the connection take turns with the poller's others, so a large copy cannot keep them waiting.
+func (s *Server) poll(poller *transport.Poller, conn *transport.Conn, handle func([]byte) error) error {
 	l := &link{conn: conn}
 	if !s.join(l) {
 		return net.ErrClosed
 	}
 	defer s.leave(l)
-	return s.poller.Each(conn, new(transport.Share), func(message []byte) (err error) {
+	return poller.Each(conn, new(transport.Share), func(message []byte) (err error) {
 		defer endOnPanic()
 		for began, more := clock.Now(), true; more; message, more = conn.Next() {
 			if err = handle(message); err != nil || clock.Now().Sub(began) > longestTurn {
