@@ -128,6 +128,7 @@ These entries were written for the present core.
 | [marks](marks.md) | a shard with prepared locks never begins empty, and either of two holders claims it; the trial |
 | [the-log-of-prepared-locks](the-log-of-prepared-locks.md) | prepared locks outlive a power cut: one stream to two disks, named by the mark; what the simulator and damaged files found |
 | [a-spare-disk-for-the-log](a-spare-disk-for-the-log.md) | a third node's disk stands in for one that lags, so that an old folder is always noticed |
+| [many-prepared-payments](many-prepared-payments.md) | why 10,000 prepared payments a second overloaded three nodes: one thread, and not the disk |
 | [checking-prepared-locks](checking-prepared-locks.md) | what a second reader tried against marks and closures on real processes, and found |
 | [arguments-read-again](arguments-read-again.md) | a second reading of pauses, tails, marks, the oracle's allowances and the tests that went |
 | [attaching-by-revision](attaching-by-revision.md) | an `Attach` reads first and takes conditionally, so one that is late takes nothing from its repeat |

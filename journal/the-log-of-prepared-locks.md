@@ -94,8 +94,7 @@ So the goal of three commits at 10,000 a second is missed, and bystanders' p99 d
 
 ## What is left
 
-- Trace why owners are overloaded at 10,000 payments a second.
-- If `Prepare` is too slow there, try a store with one sync a commit. bbolt has two. `preparedlog.Store` has four methods.
+- [The overload has been traced since](many-prepared-payments.md). A store with one sync a commit would not have helped.
 - A new log of a large settlement holds up the shard's other prepared transactions until it is whole. It could fill while the old one still answers.
 
 Killing a process leaves its page cache, so on one machine only the simulator shows a missing sync. `rowlock-lab power-cut` is for [machines that really lose power](a-real-power-cut.md).

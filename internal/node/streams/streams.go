@@ -9,12 +9,12 @@
 //     It dials a spare only once it has a batch for that.
 //  2. Batches keep their order, and are lost with their connection. Package owner notices that, and sends them again.
 //  3. An idle connection costs one ping in pingEvery. One that has brought nothing back since the last ping is dialled again.
-//  4. Nothing is handed to another goroutine. The step that makes a batch writes it, and the thread that reads one replays it.
+//  4. Nothing is handed to another goroutine. The step that makes a batch writes it, and the thread that reads clients reads these too,
+//     unless a connection is so busy that the server gives it a thread of its own.
 package streams
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,9 +39,6 @@ const (
 type Server interface {
 	// Poll calls handle with each message until that or the connection fails, and writes what it queues there.
 	Poll(conn *transport.Conn, handle func([]byte) error) error
-	// These are Poll on threads that read no clients, if the node has the cores.
-	PollBatches(conn *transport.Conn, handle func([]byte) error) error
-	PollAcks(conn *transport.Conn, handle func([]byte) error) error
 	// FlushAfterStep may be called during a step of the owner.
 	FlushAfterStep(*transport.Conn)
 	TakeAck(*wire.Ack)
@@ -177,7 +174,7 @@ func (s *Sender) use(ctx context.Context, p *peer, conn *transport.Conn) {
 		conn.Close()
 	})
 	var ack wire.Ack
-	_ = s.server.PollAcks(conn, func(message []byte) error { // whatever has ended it, the remedy is another
+	_ = s.server.Poll(conn, func(message []byte) error { // whatever has ended it, the remedy is another
 		ack = wire.Ack{}
 		err := ack.UnmarshalVT(message)
 		if heard.Store(true); err == nil && ack.Stream != noStream {
@@ -206,7 +203,7 @@ func Serve(ctx context.Context, server Server, conn *transport.Conn, take func(b
 	answerLater, stop := answerInBulk(conn)
 	defer stop()
 	var batch wire.Changes
-	handle := func(message []byte) error {
+	_ = server.Poll(conn, func(message []byte) error { // the owner dials again
 		batch = wire.Changes{}
 		if err := batch.UnmarshalVTUnsafe(message); err != nil {
 			return err
@@ -222,20 +219,8 @@ func Serve(ctx context.Context, server Server, conn *transport.Conn, take func(b
 			conn.Queue(ack)
 		}
 		return nil
-	}
-	err := server.Poll(conn, func(message []byte) error {
-		if err := handle(message); err != nil || batch.Stream == noStream {
-			return err
-		}
-		return errNoProbe
 	})
-	if errors.Is(err, errNoProbe) {
-		_ = server.PollBatches(conn, handle) // the owner dials again
-	}
 }
-
-// errNoProbe ends the turns that a connection takes with the node's clients. One that only pings stays there, since it measures their wait.
-var errNoProbe = errors.New("it carries batches")
 
 // answerInBulk returns a function that queues an answer, and leaves the write to another goroutine. So the answers of one commit share a packet.
 // Once stop has returned, it does nothing, and conn may be freed.

@@ -42,14 +42,6 @@ func (e *end) Write(b []byte) (int, error) {
 	return e.Conn.Write(b)
 }
 
-func (r *rig) PollBatches(conn *transport.Conn, handle func([]byte) error) error {
-	return r.Poll(conn, handle)
-}
-
-func (r *rig) PollAcks(conn *transport.Conn, handle func([]byte) error) error {
-	return r.Poll(conn, handle)
-}
-
 func (r *rig) Poll(conn *transport.Conn, handle func([]byte) error) error {
 	for {
 		message, err := conn.Read()
