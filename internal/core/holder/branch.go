@@ -2,6 +2,7 @@ package holder
 
 import (
 	"rowlock/internal/clock"
+	"rowlock/internal/core/list"
 	"rowlock/internal/net/wire"
 )
 
@@ -9,7 +10,7 @@ import (
 type branch struct {
 	txn      *Txn
 	route    *route
-	inRoute  place[*branch]
+	inRoute  list.Place[branch]
 	index    int // in Txn.branches
 	state    branchState
 	lastCall uint64 // the latest that has asked for anything here
@@ -25,10 +26,10 @@ type branch struct {
 	unreachedAt clock.Time // when the other shards were last told that its own is
 	told        progress
 
-	out, unsent  list[*request] // each oldest first
-	failedRanges int            // the UNDOs among those that take a range back, which answers can show until then
-	dated        clock.Time     // what places it in a backlog
-	inLine       place[*branch] // for credit, or in one of its route's lines
+	out, unsent  list.List[request] // each oldest first
+	failedRanges int                // the UNDOs among those that take a range back, which answers can show until then
+	dated        clock.Time         // what places it in a backlog
+	inLine       list.Place[branch] // for credit, or in one of its route's lines
 }
 
 // The states of a branch. A fresh one is simply forgotten, and any other at the answer to its RELEASE.
@@ -47,7 +48,18 @@ const (
 	abandoned                    // likewise, but nobody waits for the answer
 )
 
-func (br *branch) isStalled() bool { return br.inLine.in == &br.route.stalled }
+func (br *branch) isStalled() bool { return br.route.stalled.Has(&br.inLine) }
+
+// requests yields the unanswered requests of br, those that have left first. The one in hand may be forgotten.
+func (br *branch) requests(yield func(*request) bool) {
+	for _, requests := range [...]*list.List[request]{&br.out, &br.unsent} {
+		for q := range requests.All {
+			if !yield(q) {
+				return
+			}
+		}
+	}
+}
 
 func (br *branch) become(state branchState) {
 	br.countHolding(-1)
@@ -113,7 +125,7 @@ func (h *Holder) branch(t *Txn, shard int) *branch {
 	}
 	br := h.branches.get()
 	br.txn, br.route, br.index = t, r, len(t.branches)
-	r.branches.push(&br.inRoute, br)
+	r.branches.Push(&br.inRoute, br)
 	t.branches = append(t.branches, br)
 	if t.byShard != nil {
 		t.byShard[r.shard] = br
@@ -133,10 +145,8 @@ func (h *Holder) branch(t *Txn, shard int) *branch {
 
 // release needs the transaction's calls for locks to have failed. What has left is ahead of the RELEASE, and the rest never leaves.
 func (h *Holder) release(br *branch, state branchState) {
-	for _, requests := range []*list[*request]{&br.out, &br.unsent} {
-		for q := range requests.all {
-			h.forget(q)
-		}
+	for q := range br.requests {
+		h.forget(q)
 	}
 	if br.state == fresh {
 		h.removeBranch(br)
@@ -160,8 +170,8 @@ func (h *Holder) removeBranch(br *branch) {
 	if br.copied {
 		br.route.copies--
 	}
-	br.inRoute.leave()
-	br.inLine.leave()
+	br.inRoute.Leave()
+	br.inLine.Leave()
 	clear(br.retained)
 	*br = branch{retained: br.retained[:0]}
 	h.branches.put(br)

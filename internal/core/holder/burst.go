@@ -33,7 +33,7 @@ type peek struct {
 
 // lookAhead follows a turn that has left br with more to send.
 func (h *Holder) lookAhead(br *branch) {
-	if l, first := br.route.link, br.unsent.oldest(); br.unsent.len > h.slice() && br.state != fresh && h.now >= max(first.since.Add(peekEvery), l.ahead.due) {
+	if l, first := br.route.link, br.unsent.First(); br.unsent.Len() > h.slice() && br.state != fresh && h.now >= max(first.since.Add(peekEvery), l.ahead.due) {
 		l.ahead = lookahead{branch: br, next: first, began: h.now}
 		h.peekOn(l)
 	}
@@ -41,14 +41,14 @@ func (h *Holder) lookAhead(br *branch) {
 
 // covers reports whether q has been unsent since a began, and only asks for locks. Any other request ends the pass, since none may overtake that.
 func (a *lookahead) covers(q *request) bool {
-	return q != nil && q.inBranch.in == &a.branch.unsent && q.since < a.began && q.part != nil && q.manner != wire.Manner_PEEK
+	return q != nil && a.branch.unsent.Has(&q.inBranch) && q.since < a.began && q.part != nil && q.manner != wire.Manner_PEEK
 }
 
 // peekOn leaves out a request that has so many keys that it would gain nothing.
 func (h *Holder) peekOn(l *Link) {
 	const mostPeeks, leastBytes = 16, 8
 	a := &l.ahead
-	for bytes := 0; a.covers(a.next) && bytes < wire.MaxKeyBytes*3/4 && len(a.peeks) < mostPeeks; a.next = a.next.inBranch.following() {
+	for bytes := 0; a.covers(a.next) && bytes < wire.MaxKeyBytes*3/4 && len(a.peeks) < mostPeeks; a.next = a.next.inBranch.Next() {
 		p := a.next.part
 		if f := &p.frames[0]; len(p.frames) == 1 && len(f.packed) <= wire.CallCost && p.ask.shape == wire.Shape_KEYS {
 			a.peekAt(p.ask.table, f.mode).add(a.next, f)
@@ -90,7 +90,7 @@ func (h *Holder) peeked(l *Link, reply *wire.Reply) {
 	}
 	for i, q := range a.peeks[at].of {
 		if _, free := slices.BinarySearch(reply.Picked, uint32(i)); !free && reply.Status == wire.Status_OK && a.covers(q) {
-			a.branch.unsent.pushFront(&q.inBranch, q)
+			a.branch.unsent.PushFront(&q.inBranch, q)
 		}
 	}
 	if a.peeks = slices.Delete(a.peeks, at, at+1); len(a.peeks) == 0 {

@@ -51,7 +51,7 @@ func TestAClientThatOnlyHoldsLocksTicksOnlyToRenew(t *testing.T) {
 	r := newRig(t)
 	txn := r.holding(0)
 	r.pass(2*mirrorAfter, true)
-	for r.young.len > 0 {
+	for r.young.Len() > 0 {
 		r.Work(r.clock)
 		r.pass(TickEvery, true)
 	}

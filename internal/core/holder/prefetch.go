@@ -27,7 +27,7 @@ func (h *Holder) prefetchAfter(id uint64) {
 		prefetch.All(q.branch.txn)
 		prefetch.All(q.branch.route)
 	}
-	if q := h.out.recent(id + 1); q != nil && q.branch.txn.others.len > 0 {
-		prefetch.All(q.branch.txn.others.first)
+	if q := h.out.recent(id + 1); q != nil && q.branch.txn.others.Len() > 0 {
+		prefetch.All(q.branch.txn.others.FirstLink())
 	}
 }

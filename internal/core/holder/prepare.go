@@ -129,7 +129,7 @@ func (h *Holder) Leave(t *Txn, cause error, now clock.Time) {
 func (h *Holder) startPrepare(c *Call) {
 	t := c.txn
 	switch p := t.prepared; {
-	case p == nil && (t.locking.len > 0 || t.others.len > 1):
+	case p == nil && (t.locking.Len() > 0 || t.others.Len() > 1):
 		h.fail(c, fmt.Errorf("%w: Prepare must wait until the transaction's other calls have returned", ErrInvalid))
 	case p != nil && p.name != c.name:
 		h.fail(c, fmt.Errorf("%w: the transaction is already called %q", ErrInvalid, p.name))
@@ -449,7 +449,7 @@ func (c *Call) needsListed(br *branch) bool {
 	if br.state == holding {
 		return !c.busy() && c.takesAFirstLock()
 	}
-	countsThere := slices.ContainsFunc(c.requests.snapshot(), func(q *request) bool { return q.branch == br })
+	countsThere := slices.ContainsFunc(c.requests.Snapshot(), func(q *request) bool { return q.branch == br })
 	return countsThere || c.firstIn(func(p *part) bool { return p.branch == br }) != nil
 }
 
@@ -480,7 +480,7 @@ func (h *Holder) onCycle(reply *wire.Reply) {
 	if t == nil || t.state != active || reply.Call != 0 && !t.isOpen(reply.Call) {
 		return
 	}
-	for _, c := range t.locking.snapshot() {
+	for _, c := range t.locking.Snapshot() {
 		if isNamed := c.number == reply.Call || reply.Call == 0 && c.firm; isNamed || c.progress != wire.Progress_RUNNING {
 			h.fail(c, deadlock.ErrorOf(reply.Cycle))
 		}

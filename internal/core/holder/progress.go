@@ -34,7 +34,7 @@ func progressOf(queued *wire.Reply, mayYield bool) wire.Progress {
 }
 
 // isLarge reports whether t has much to lose. Each call that is out counts as a key.
-func (t *Txn) isLarge() bool { return t.weight+int64(t.locking.len) >= keyspace.ManyKeys }
+func (t *Txn) isLarge() bool { return t.weight+int64(t.locking.Len()) >= keyspace.ManyKeys }
 
 // waitOf returns how c waits, if it could not yield, and where.
 func (h *Holder) waitOf(c *Call) (wire.Progress, *route) {
@@ -53,13 +53,13 @@ func (h *Holder) waitOf(c *Call) (wire.Progress, *route) {
 func isStuck(p wire.Progress) bool { return p == wire.Progress_STUCK || p == wire.Progress_STUCK_DEEP }
 
 func (h *Holder) progress(t *Txn) (worst progress) {
-	if t.state != active || t.locking.len == 0 {
+	if t.state != active || t.locking.Len() == 0 {
 		return progress{}
 	}
 	if t.isLarge() { // so it soon counts as long, and stays so: thousands may be parked on it
-		return progress{hiddenSince: h.hiddenSince(t.locking.oldest())}
+		return progress{hiddenSince: h.hiddenSince(t.locking.First())}
 	}
-	for c := range t.locking.all {
+	for c := range t.locking.All {
 		state, at := h.waitOf(c)
 		if isStuck(state) && (t.mayYield() || c.mayYieldToQueue()) {
 			return progress{state: wire.Progress_YIELDING, call: c.number, hiddenSince: cmp.Or(worst.hiddenSince, h.hiddenSince(c))}
@@ -105,8 +105,8 @@ func (h *Holder) sendProgress(br *branch, p progress, yieldedTo *wire.Blocker) {
 	}
 	m := h.messageFor(br, wire.Op_PROGRESS)
 	br.told, m.Progress, m.Call = p, p.state, p.call
-	if calls := &br.txn.locking; p.call == 0 && calls.len == 1 {
-		m.Call = calls.oldest().number
+	if calls := &br.txn.locking; p.call == 0 && calls.Len() == 1 {
+		m.Call = calls.First().number
 	}
 	if p.hiddenSince != 0 {
 		m.AgeNs = int64(max(h.now.Sub(p.hiddenSince), 1))

@@ -41,7 +41,7 @@ func (h *Holder) askForReport(c *Call, a *ask, br *branch) {
 func describeReport(m *wire.Request, q *request) {
 	t := q.branch.txn
 	describePeek(m, t, q.report.table, q.report.mode)
-	m.Floor = t.locking.oldest().first
+	m.Floor = t.locking.First().first
 }
 
 // describePeek names no call that there is, since a LOCK replaces what its call has.
@@ -100,7 +100,7 @@ func (t *Txn) isOpen(call uint64) bool { return t.openCall(call) != nil }
 
 // openCall returns the call for locks that a number belongs to, or nil once that has been handed back.
 func (t *Txn) openCall(number uint64) *Call {
-	for o := range t.locking.all {
+	for o := range t.locking.All {
 		if o.first > number {
 			break
 		} else if number <= o.first+uint64(len(o.all)) {
@@ -112,7 +112,7 @@ func (t *Txn) openCall(number uint64) *Call {
 
 // dropPeeks forgets the reports and the counts that c has asked for.
 func (h *Holder) dropPeeks(c *Call) {
-	for q := range c.requests.all {
+	for q := range c.requests.All {
 		if q.op == wire.Op_LOCK {
 			h.forget(q)
 		}

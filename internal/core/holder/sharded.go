@@ -91,7 +91,7 @@ func (t *Txn) tallyOf(table keyspace.Table) *tally {
 }
 
 func (c *Call) admitTableLock(a *ask) {
-	y, floor := a.tally, c.txn.locking.oldest().first
+	y, floor := a.tally, c.txn.locking.First().first
 	a.total = 0
 	if slices.ContainsFunc(y.locks, func(l tableLock) bool { return l.call < floor && l.mode.Covers(a.mode) }) {
 		return

@@ -68,7 +68,7 @@ func (h *Holder) cutOff(reply *wire.Reply) {
 		return
 	}
 	isThere := func(p *part) bool { return p.branch.route == r }
-	for _, c := range t.locking.snapshot() {
+	for _, c := range t.locking.Snapshot() {
 		if c.txn != t || c.state != asking {
 			continue
 		}

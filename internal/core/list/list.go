@@ -5,7 +5,6 @@ package list
 import (
 	"iter"
 	"slices"
-	"sync"
 )
 
 // A Link is an item's place in at most one Ring.
@@ -33,10 +32,9 @@ func (k *Link[T]) insertAfter(at *Link[T], item *T) {
 	at.next.prev, at.next = k, k
 }
 
-// items is what rings and lists have in common. The zero value is empty.
+// items is what rings and lists have in common. The zero value is empty. The links point into it, so a copy must not be used.
 type items[T any] struct {
-	_   [0]sync.Mutex // the links point to end, so vet must refuse a copy
-	end Link[T]       // it comes after the last item and before the first
+	end Link[T] // it comes after the last item and before the first
 }
 
 // closed returns the end of r, which on first use it links to itself.
@@ -54,6 +52,9 @@ func (r *items[T]) First() *T {
 	}
 	return r.end.next.item
 }
+
+// FirstLink returns the link of the first item without reading it, so that it can be prefetched. There must be such an item.
+func (r *items[T]) FirstLink() *Link[T] { return r.end.next }
 
 // Last returns the last item, or nil.
 func (r *items[T]) Last() *T { return r.closed().prev.item }
