@@ -35,9 +35,10 @@ type packImage struct {
 func (b *Branch) Image(now clock.Time) *Image {
 	m := &Image{taken: now}
 	for _, h := range b.holdings {
-		h.imagedAt = h.changes + 1
+		h.imaged = true
 		image := holdingImage{table: h.Table.ID, records: slices.Concat(h.coarse, h.records), folded: h.tally.folded}
 		if h.packing != nil {
+			h.packing.unimaged = h.changes + 1
 			image.floor, image.marks = h.packing.floor, slices.Clone(h.packing.marks)
 		}
 		for r := range h.eachPack {

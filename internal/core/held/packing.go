@@ -31,6 +31,8 @@ type packing struct {
 	marks   []mark                     // by call
 	bytes   int64                      // charged
 
+	unimaged uint64 // no Image has a record whose added is this or more, so those can be used again
+
 	behind, untidy bool // it is in that list of its store
 }
 
@@ -101,7 +103,7 @@ func (p *packing) note(call uint64, since clock.Time) {
 
 func (s *Store) beginPacking(h *Holding) *packing {
 	leafKeys := min(max(packed.LeafKeys*s.sizes.pack/defaultPackAbove, 3), packed.LeafKeys)
-	h.packing = &packing{holding: h, set: packed.NewSet(leafKeys, h.Table.salt)}
+	h.packing = &packing{holding: h, unimaged: h.changes + 1, set: packed.NewSet(leafKeys, h.Table.salt)}
 	h.Table.packings++
 	return h.packing
 }

@@ -209,7 +209,8 @@ func (s *Store) free(r *record) (bytes int64) {
 		r.holding.dead[r.mode.Index()]--
 	}
 	r.own = node{}
-	mayBeRead := r.added < r.holding.imagedAt
+	p := r.holding.packing
+	mayBeRead := r.holding.imaged && (p == nil || r.added < p.unimaged)
 	if !mayBeRead {
 		r.keys.empty()
 	}
