@@ -245,3 +245,18 @@ func TestAnOwnerTakesTheNextEpochItselfIfItsReceiverFallsSilentAtTheFreeze(t *te
 	p.ok(releaseOf(1))
 	s.wantNothingLeft(p)
 }
+
+func TestSmallChangesShareABatchBesidePreparedBranches(t *testing.T) {
+	s, p, _ := newPreparedPair(t)
+	const calls = 20
+	for key := range int64(calls) {
+		p.send(lockOf(1, 1, 100+key))
+	}
+	if len(s.mail) != fewBatches {
+		t.Errorf("%d calls have sent %d batches before any answer", calls, len(s.mail))
+	}
+	s.settle()
+	if keys := s.nodes[1].shards[0].named("a", "").weight(); keys != 1+calls {
+		t.Errorf("the standby has %d keys", keys)
+	}
+}

@@ -29,13 +29,12 @@ func (a *Agent) receivers(m *placement.Map) map[string]record.Owner {
 // mostSpares leaves two beside any shard's standby.
 const mostSpares = 3
 
-// sparesIn returns owner.Self.Spares: of the nodes that have a part in some shard, those whose addresses come next after this node's.
+// sparesIn returns owner.Self.Spares: of the nodes that have a part in some shard, those whose addresses come next after its own.
 // So the logs that avoid one bad disk are spread, and stay where they are while other nodes come and go.
-func (a *Agent) sparesIn(m *placement.Map) (spares []record.Owner) {
-	own := a.In.Self().Addr
+func sparesIn(m *placement.Map, own string) (spares []record.Owner) {
 	inTurn := func(x, y record.Owner) int {
 		order := cmp.Or(cmp.Compare(x.Addr, y.Addr), cmp.Compare(x.ID, y.ID))
-		if isBetween := (x.Addr < own) != (y.Addr < own); isBetween {
+		if wrapsAround := (x.Addr < own) != (y.Addr < own); wrapsAround {
 			return -order
 		}
 		return order

@@ -108,6 +108,21 @@ func TestAnOldFolderIsNotBelievedBesideASlowDisk(t *testing.T) {
 	}
 }
 
+// No call waits meanwhile, so only the news of the members can tell the owner.
+func TestASpareThatIsGoneIsReplaced(t *testing.T) {
+	t.Parallel()
+	d, home := newBedWithStandbys(), wire.Home("x", 64)
+	x := d.prepared(d.Clients[0], "x", home)
+	d.HarmDisk(d.etcd.shards[home].holders[1], true, 20*time.Second)
+	d.take(x, home, 2)
+	spare := d.etcd.shards[home].disks[1]
+	d.Restart(spare, true, time.Minute)
+	d.run(5 * time.Second)
+	if is, hasTwo := d.isInLog(home, spare); is || !hasTwo {
+		t.Errorf("the log is on the spare that is gone: %t, and on two disks: %t", is, hasTwo)
+	}
+}
+
 func TestALogDoesNotGrowWithKeysThatComeAndGo(t *testing.T) {
 	t.Parallel()
 	d, home := newBedWithStandbys(), wire.Home("x", 64)
