@@ -1,8 +1,6 @@
 package held
 
 import (
-	"cmp"
-
 	"rowlock/internal/clock"
 )
 
@@ -48,7 +46,7 @@ func (s *Store) InflateOlder(than clock.Time) (oldest clock.Time) {
 			s.Inflate(t)
 			left--
 		} else {
-			oldest = min(cmp.Or(oldest, t.Since), t.Since)
+			oldest = clock.Earliest(oldest, t.Since)
 		}
 	}
 	if g.branches == 0 && len(g.slots) > poolSize {

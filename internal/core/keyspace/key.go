@@ -55,6 +55,9 @@ func (k Key) Clone() Key { return Key{k.head, strings.Clone(k.rest)} }
 // Word returns the first 8 bytes of k, and whether they are the whole key.
 func (k Key) Word() (w uint64, whole bool) { return k.head, k.rest == "" }
 
+// Head returns the first 8 bytes of k. Keys are in the order of their heads, where those differ.
+func (k Key) Head() uint64 { return k.head }
+
 // Int is the inverse of the function Int. It reports false unless k is 8 bytes long.
 func (k Key) Int() (int64, bool) { return int64(k.head ^ signBit), k.rest == "" }
 

@@ -38,11 +38,7 @@ func clip(c held.Claim, r keyspace.Range) (held.Claim, bool) {
 		c.Range = intersect(c.Range, r)
 		return c, !c.Range.Hi.Less(c.Range.Lo)
 	}
-	from, _ := position(c.Keys, r.Lo)
-	to, found := position(c.Keys, r.Hi)
-	if found {
-		to++
-	}
+	from, to := c.Within(r)
 	if from >= to {
 		return c, false
 	}
@@ -94,17 +90,10 @@ func onlyKeys(need []held.Claim) bool {
 	return !hasForm(need, held.Explicit) && !hasForm(need, held.Coarsened)
 }
 
-func countKeys(need []held.Claim) (n int) {
-	for i := range need {
-		n += len(need[i].Keys)
-	}
-	return n
-}
-
 // fewKeys is the most that a short transaction is taken to lock in one table. It is the width of a keyMask.
 const fewKeys = 64
 
-func onlyFewKeys(need []held.Claim) bool { return onlyKeys(need) && countKeys(need) <= fewKeys }
+func onlyFewKeys(need []held.Claim) bool { return onlyKeys(need) && held.CountKeys(need) <= fewKeys }
 
 // A probe is room for a need of one key or range, so that asking about one allocates nothing.
 type probe struct {

@@ -81,7 +81,7 @@ func (q *search) points(t *tree, c *held.Claim, visit visitor) bool {
 		return q.keys(t.root, c.Keys, visit)
 	}
 	for i := len(c.Keys) - 1; i >= 0; i-- {
-		if top := t.tops.find(firstWord(c.Keys[i])); top != nil && !q.keys(top, c.Keys[i:i+1], visit) {
+		if top := t.tops.find(c.Keys[i].Head()); top != nil && !q.keys(top, c.Keys[i:i+1], visit) {
 			return false
 		}
 	}
@@ -94,12 +94,17 @@ func (x *index) has(c class) bool { return x.points.has(c) || x.spans.has(c) }
 func (x *index) mayHave(keys []keyspace.Key) bool {
 	if x.points.root != nil {
 		for i := range keys {
-			if x.points.tops.find(firstWord(keys[i])) != nil {
+			if x.points.tops.find(keys[i].Head()) != nil {
 				return true
 			}
 		}
 	}
 	return x.spans.root != nil && len(keys) > 0 && x.spans.root.spansOver(keyspace.Range{Lo: keys[0], Hi: keys[len(keys)-1]}, 1) > 0
+}
+
+// any reports whether q finds an entry that conflicts with c.
+func (x *index) any(c *held.Claim, q *search) bool {
+	return !x.meet(c, q, func(*entry, keyspace.Range) step { return stop })
 }
 
 // put gives e a class. With none it leaves the index.

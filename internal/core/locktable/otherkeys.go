@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"rowlock/internal/clock"
+	"rowlock/internal/core/held"
 	"rowlock/internal/core/list"
 )
 
@@ -21,7 +22,7 @@ func (s *Shard) deferOtherKeys(w *Wait) {
 	if w.onlyAwaitsTurn() {
 		return // the holder of its key finds the front of its queue
 	}
-	if o := &w.others; !o.link.Listed() && o.entries == nil && w.indexed.len() < countKeys(w.need) && w.indexed != allKeys {
+	if o := &w.others; !o.link.Listed() && o.entries == nil && w.indexed.len() < held.CountKeys(w.need) && w.indexed != allKeys {
 		o.since = s.now
 		s.unlisted.Push(&o.link, w)
 	}
@@ -39,7 +40,7 @@ func (s *Shard) listOtherKeys() {
 	for effort := sliceSteps; effort > 0 && s.listingDue() != 0 && s.listingDue() <= s.now; {
 		w := s.unlisted.First()
 		w.others.link.Leave()
-		w.others.entries = s.appendPoints(make([]entry, 0, countKeys(w.need)-w.indexed.len()), w, ^w.indexed)
+		w.others.entries = s.appendPoints(make([]entry, 0, held.CountKeys(w.need)-w.indexed.len()), w, ^w.indexed)
 		for i := range w.others.entries {
 			e := &w.others.entries[i]
 			w.holding.table.otherKeys.put(e, wanted&inMode(e.claim.Mode))

@@ -55,7 +55,7 @@ func (w *Wait) joinPhase(need []held.Claim) {
 	var busy keyView
 	for _, c := range need {
 		for i, k := range c.Keys {
-			at := keyView{w, tb.index.points.tops.find(firstWord(k)), c.Keys[i : i+1], c.Mode}
+			at := keyView{w, tb.index.points.tops.find(k.Head()), c.Keys[i : i+1], c.Mode}
 			if at.top == nil || at.youngest(^class(0)) == nil {
 				continue
 			}

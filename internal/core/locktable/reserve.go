@@ -31,7 +31,7 @@ func (s *Shard) want(w *Wait, p *held.Plan) (changed, room bool) {
 	}
 	grows := 0
 	if w.place == arriving && onlyKeys(need) {
-		grows = countKeys(need) // or waiters could fill memory past what their grants are allowed
+		grows = held.CountKeys(need) // or waiters could fill memory past what their grants are allowed
 	}
 	if !s.charge(w, grows, bytes+entryBytes*int64(max(entries, cap(w.entries)))) {
 		return false, false
@@ -58,7 +58,7 @@ func (s *Shard) want(w *Wait, p *held.Plan) (changed, room bool) {
 func (s *Shard) setEntries(w *Wait, keys keyMask) {
 	if keys != w.indexed {
 		w.unindex()
-		w.indexed, w.entries = keys, s.appendPoints(sized(w.entries, min(keys.len(), countKeys(w.need))), w, keys)
+		w.indexed, w.entries = keys, s.appendPoints(sized(w.entries, min(keys.len(), held.CountKeys(w.need))), w, keys)
 	}
 	s.deferOtherKeys(w)
 }

@@ -24,12 +24,7 @@ const allKeys = ^keyMask(0)
 func maskOf(need []held.Claim, r keyspace.Range) (mask keyMask) {
 	before := 0
 	for i := range need {
-		from, _ := position(need[i].Keys, r.Lo)
-		to, found := position(need[i].Keys, r.Hi)
-		if found {
-			to++
-		}
-		if from < to {
+		if from, to := need[i].Within(r); from < to {
 			mask |= (1<<(to-from) - 1) << (before + from)
 		}
 		before += len(need[i].Keys)

@@ -94,7 +94,7 @@ func (w *Wait) holderRuns() (runs bool) {
 
 // onlyAwaitsTurn reports whether w stands in a tail, and needs nothing that the front of its queue does not.
 func (w *Wait) onlyAwaitsTurn() bool {
-	return w.place == inTail && w.turn > 0 && w.looked != 0 && onlyKeys(w.need) && countKeys(w.need) == 1
+	return w.place == inTail && w.turn > 0 && w.looked != 0 && onlyKeys(w.need) && held.CountKeys(w.need) == 1
 }
 
 // queueFor returns the queue that w belongs to while o stops it, or nil.
@@ -277,7 +277,7 @@ func (q *keyQueue) nextCallBack(now clock.Time) clock.Time {
 // awaitTurn is the first look at an AWAIT that names no holder.
 func (s *Shard) awaitTurn(w *Wait, res *Result) {
 	var q *keyQueue
-	if c := w.ask.Claims; onlyKeys(c) && countKeys(c) == 1 {
+	if c := w.ask.Claims; onlyKeys(c) && held.CountKeys(c) == 1 {
 		q = w.holding.table.queues.of[queueID{c[0].Keys[0], c[0].Mode, holder}]
 	}
 	if q == nil || q.front < shortFront && q.behind() == 0 {

@@ -42,13 +42,9 @@ func (s *Shard) LockThin(id keyspace.Table, a *held.ThinAsk, isNewcomer bool, no
 }
 
 func (s *Shard) concernsWaits(tb *table, a *held.ThinAsk) bool {
-	if tb.waiting > 0 && tb.index.has(reservedKeys|reservedRange) {
-		q := search{roles: reservedKeys | reservedRange}
-		if !tb.index.meet(&held.Claim{Mode: a.Mode, Keys: a.Keys}, &q, func(*entry, keyspace.Range) step { return stop }) {
-			return true
-		}
-	}
-	return s.config.Observer.Follows(tb.id, a.Mode, a.Keys)
+	const reserved = reservedKeys | reservedRange
+	passesAWait := tb.waiting > 0 && tb.index.has(reserved) && tb.index.any(&held.Claim{Mode: a.Mode, Keys: a.Keys}, &search{roles: reserved})
+	return passesAWait || s.config.Observer.Follows(tb.id, a.Mode, a.Keys)
 }
 
 // seatOf is for a thin grant that opens its table.

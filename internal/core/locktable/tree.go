@@ -42,12 +42,7 @@ type tree struct {
 	tops tops
 }
 
-func (e *entry) word() uint64 { return firstWord(e.key) }
-
-func firstWord(k keyspace.Key) uint64 {
-	word, _ := k.Word()
-	return word
-}
+func (e *entry) word() uint64 { return e.key.Head() }
 
 func (t *tree) has(c class) bool { return t.root != nil && t.root.classes&c != 0 }
 

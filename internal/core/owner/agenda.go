@@ -75,14 +75,6 @@ func (a *agenda) take(now clock.Time) *timer {
 	return a.timers.Pop()
 }
 
-// earlier is min for times where 0 means never.
-func earlier(a, b clock.Time) clock.Time {
-	if a == 0 || b != 0 && b < a {
-		return b
-	}
-	return a
-}
-
 type byTime struct{}
 
 func (byTime) Less(a, b *timer) bool     { return a.at < b.at || a.at == b.at && a.serial < b.serial }

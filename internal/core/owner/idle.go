@@ -34,7 +34,7 @@ func (s *shard) idleLimit(t keyspace.Table) time.Duration {
 // watchIdle follows the beginning of a wait under a limit, and any change of the limits.
 func (s *shard) watchIdle() {
 	s.idle.anyWait = true
-	s.idle.next = earlier(s.idle.next, s.now.Add(roundEvery))
+	s.idle.next = clock.Earliest(s.idle.next, s.now.Add(roundEvery))
 }
 
 // remindIdle does one slice of a round. It goes backwards, because a release moves the last branch into its place.

@@ -171,7 +171,7 @@ func (s *shard) tendMark() {
 }
 
 func (s *shard) reviewDebtsBy(at clock.Time) {
-	s.marking.reviewAt = earlier(s.marking.reviewAt, at)
+	s.marking.reviewAt = clock.Earliest(s.marking.reviewAt, at)
 	s.tendBy(at)
 }
 

@@ -58,7 +58,7 @@ func (s *shard) pump() {
 		if st.hasRoom() && (s.hasBatch(st) || st.owesBatch) {
 			s.send(st, s.nextBatch(st))
 		}
-		if due = earlier(due, st.lookAt); st.hasRoom() && (s.hasBatch(st) || st.hasToFill()) {
+		if due = clock.Earliest(due, st.lookAt); st.hasRoom() && (s.hasBatch(st) || st.hasToFill()) {
 			due = s.now
 		}
 	}
@@ -245,7 +245,7 @@ func (s *shard) advance(st *stream, position uint64) {
 
 // expectAnswer gives a standby no new patience for a batch that has waited already. Otherwise a slow one could hold up keys for long.
 func (s *shard) expectAnswer(st *stream) {
-	st.lookAt, st.owedFrom = earlier(st.lookAt, s.now.Add(probeEvery)), st.looks
+	st.lookAt, st.owedFrom = clock.Earliest(st.lookAt, s.now.Add(probeEvery)), st.looks
 	if len(st.batches) > 0 {
 		if st.heed == named && !st.whole {
 			st.owedFrom = st.batches[0].sent

@@ -16,7 +16,7 @@ type fences struct {
 
 // child takes no branch that depends on a head, since the processor would mispredict every other one.
 func (f *fences) child(k keyspace.Key) (at int) {
-	head := headOf(k)
+	head := k.Head()
 	for n := len(f.heads); n > 1; n -= n / 2 {
 		_, below := bits.Sub64(head, f.heads[at+n/2], 0)
 		at += n / 2 & (int(below) - 1)
@@ -30,12 +30,7 @@ func (f *fences) child(k keyspace.Key) (at int) {
 func (f *fences) replace(from, to int, keys []keyspace.Key) {
 	heads := make([]uint64, len(keys))
 	for i, k := range keys {
-		heads[i] = headOf(k)
+		heads[i] = k.Head()
 	}
 	f.heads, f.keys = slices.Replace(f.heads, from, to, heads...), slices.Replace(f.keys, from, to, keys...)
-}
-
-func headOf(k keyspace.Key) uint64 {
-	head, _ := k.Word()
-	return head
 }

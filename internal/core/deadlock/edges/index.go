@@ -30,7 +30,7 @@ func (x *index) remove(c *claim) {
 }
 
 func (x *index) count(c *claim, n int) {
-	if word, _ := c.span.Lo.Word(); c.span.Lo != c.span.Hi {
+	if word := c.span.Lo.Head(); c.span.Lo != c.span.Hi {
 		x.wider += n
 	} else if x.points[word] += n; x.points[word] == 0 {
 		delete(x.points, word)
@@ -38,8 +38,7 @@ func (x *index) count(c *claim, n int) {
 }
 
 func (x *index) mayHave(k keyspace.Key) bool {
-	word, _ := k.Word()
-	return x.wider > 0 || x.points[word] > 0
+	return x.wider > 0 || x.points[k.Head()] > 0
 }
 
 // A node is a claim's place in its table's interval tree, which is a treap. The nil claim is the empty tree.

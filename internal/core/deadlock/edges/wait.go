@@ -202,11 +202,7 @@ const maxSingles = 256
 
 // pieces cuts a wait's need into claims: ranges, single keys, or if there are many, runs of them. The keys stay borrowed.
 func pieces(need []held.Claim) []piece {
-	keys := 0
-	for _, c := range need {
-		keys += len(c.Keys)
-	}
-	run := 1
+	keys, run := held.CountKeys(need), 1
 	if keys > maxSingles {
 		run = maxSingles
 	}
