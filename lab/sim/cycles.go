@@ -22,9 +22,9 @@ const (
 )
 
 // shownWithin is when the owners must know all that a holder's call waits for. No rule sets that, and a cycle's 2 s run meanwhile.
-// The parts of a call take turns on a link that has little credit (rule 2.7).
+// The parts of a call take turns on a link that has little credit (rule 2.7), and so do the calls of a transaction.
 func (r *run) shownWithin(c *call) time.Duration {
-	if c.spans && (r.MostCredit != 0 || r.Lateness != 0) {
+	if takesTurns := c.spans || len(c.txn.calls) > 1; takesTurns && (r.MostCredit != 0 || r.Lateness != 0) {
 		return 1300 * ms
 	}
 	return 300 * ms
