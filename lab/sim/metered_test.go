@@ -46,7 +46,7 @@ func TestABreakUnderManyTransactionsIsAShortStep(t *testing.T) {
 
 // runMetered runs tests in a metered build, in which the given sources stand in for those on disk.
 func runMetered(t *testing.T, sources map[string]string, tests string, packages ...string) (string, error) {
-	for _, dir := range []string{"held", "packed", "locktable", "list", "heap", "deadlock/edges", "deadlock/search", "owner", "holder"} {
+	for _, dir := range []string{"held", "packed", "locktable", "list", "heap", "intervals", "deadlock/edges", "deadlock/search", "owner", "holder"} {
 		dir, _ = filepath.Abs(filepath.Join("../../internal/core", dir))
 		files, _ := filepath.Glob(filepath.Join(dir, "*.go"))
 		for _, path := range files {

@@ -85,7 +85,7 @@ func (h *Holding) appendRanges(buf []HeldRange, wanted func(keyspace.Mode) bool)
 			continue
 		}
 		end := len(buf) + wire.ShownRanges
-		root.meet(nil, &keyspace.AllKeys, nil, func(r *record) bool {
+		meet(root, nil, &keyspace.AllKeys, nil, func(r *record) bool {
 			shown := HeldRange{Range: r.span, Mode: r.mode, Coarsened: r.form == Coarsened}
 			if !shown.Coarsened && (r.call >= h.floor || h.Table.ID.IsSharded()) {
 				shown.Call = r.call
@@ -123,9 +123,9 @@ func (h *Holding) boundsIn(modes modeSet) (bounds keyspace.Range, any bool) {
 				continue
 			}
 			if !any {
-				bounds, any = root.bounds(), true
+				bounds, any = root.Bounds(), true
 			}
-			bounds = hull(bounds, root.bounds())
+			bounds = hull(bounds, root.Bounds())
 		}
 	}
 	return bounds, any

@@ -24,15 +24,15 @@ func checkTree(t failer, n *node) []*record {
 	if n == nil {
 		return nil
 	}
-	all := slices.Concat(checkTree(t, n.left), []*record{n.record}, checkTree(t, n.right))
-	reach := n.record.span.Hi
+	all := slices.Concat(checkTree(t, n.Left), []*record{n.Item}, checkTree(t, n.Right))
+	reach := n.Item.span.Hi
 	for i, r := range all {
-		must(t, i == 0 || all[i-1].before(r), "a tree is out of order")
-		must(t, r.serial <= n.record.serial, "a tree is no heap")
-		must(t, n.sole == nil || n.sole == r.holding, "a subtree has another holding than its sole one")
+		must(t, i == 0 || all[i-1].Before(r), "a tree is out of order")
+		must(t, r.serial <= n.Item.serial, "a tree is no heap")
+		must(t, n.Sole == nil || n.Sole == r.holding, "a subtree has another holding than its sole one")
 		reach = hull(only(reach), r.span).Hi
 	}
-	must(t, *n.reach == reach, "a subtree reaches %v, and says %v", reach, *n.reach)
+	must(t, *n.Reach == reach, "a subtree reaches %v, and says %v", reach, *n.Reach)
 	return all
 }
 

@@ -160,19 +160,19 @@ func (s *Store) choosePlace(r *record) {
 
 func (r *record) enterTrees() {
 	h, t, m := r.holding, r.table, r.mode.Index()
-	h.trees[r.place][m] = h.trees[r.place][m].insert(&r.own, r)
+	h.trees[r.place][m] = h.trees[r.place][m].Insert(&r.own, r)
 	if r.place != hashed {
-		t.trees[r.place][m] = t.trees[r.place][m].insert(new(node), r)
+		t.trees[r.place][m] = t.trees[r.place][m].Insert(new(node), r)
 	}
 }
 
 func (r *record) leaveTrees() {
 	h, t, m := r.holding, r.table, r.mode.Index()
 	if r.current() {
-		h.trees[r.place][m] = h.trees[r.place][m].remove(r)
+		h.trees[r.place][m] = h.trees[r.place][m].Remove(r)
 	}
 	if r.place != hashed {
-		t.trees[r.place][m] = t.trees[r.place][m].remove(r)
+		t.trees[r.place][m] = t.trees[r.place][m].Remove(r)
 	}
 }
 

@@ -7,7 +7,7 @@ const (
 	waitBytes  = 256
 	needBytes  = 64
 	holdBytes  = 384
-	claimBytes = 224 + holdBytes
+	claimBytes = 240 + holdBytes
 	keyBytes   = 24
 )
 

@@ -69,7 +69,7 @@ type claim struct {
 	holds     list.List[hold]
 	unseen    int // see findHolders: the first so many holdings of its table
 	inCrowded list.Link[claim]
-	node
+	node      node
 }
 
 // A need is the edge from a wait to a claim.
@@ -92,7 +92,7 @@ func (r *Reporter) addNeed(n *need, w *wait, p piece) bool {
 	if x == nil {
 		x = &index{points: map[uint64]int{}}
 	}
-	c, bytes := x.root.find(&p), int64(needBytes)
+	c, bytes := x.find(&p), int64(needBytes)
 	isNew := c == nil
 	if isNew {
 		bytes += p.bytes()

@@ -96,7 +96,7 @@ func (r *Reporter) eachBlocked(x *index, mode keyspace.Mode, keys []keyspace.Key
 			continue
 		}
 		at := keyspace.Range{Lo: k, Hi: k}
-		r.found = x.root.overlapping(r.found[:0], &at, nil, math.MaxInt)
+		r.found = overlapping(x.root, r.found[:0], &at, nil, math.MaxInt)
 		for _, c := range r.found {
 			if c.mode.Conflicts(mode) && c.meets(at) && c.counts(held.Lock{Keys: at}) {
 				visit(c)
@@ -112,7 +112,7 @@ func (r *Reporter) compareGains(most int) (work int) {
 		g := &r.gains[0]
 		r.found = r.found[:0]
 		if x := r.claims[g.table]; x != nil && g.holder.branch != nil {
-			r.found = x.root.overlapping(r.found, &g.span, g.after, most)
+			r.found = overlapping(x.root, r.found, &g.span, g.after, most)
 		}
 		for _, c := range r.found {
 			if h := g.holder.blocking(c); h != nil {

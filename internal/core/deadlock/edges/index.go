@@ -4,26 +4,27 @@ import (
 	"cmp"
 	"slices"
 
+	"rowlock/internal/core/intervals"
 	"rowlock/internal/core/keyspace"
 )
 
 // An index has the claims of one table. Every key that is granted there is looked up, and few are claimed. The counts spare the rest the tree.
 type index struct {
-	root   *claim
+	root   *node
 	points map[uint64]int // how many claims are of a single key, by its first word
 	wider  int            // and how many are not
 	covers []*claim
 }
 
 func (x *index) insert(c *claim) {
-	x.root = x.root.insert(c)
+	x.root = x.root.Insert(&c.node, c)
 	if x.count(c, +1); c.isCover {
 		x.covers = append(x.covers, c)
 	}
 }
 
 func (x *index) remove(c *claim) {
-	x.root = x.root.remove(c)
+	x.root = x.root.Remove(c)
 	if x.count(c, -1); c.isCover {
 		x.covers = slices.DeleteFunc(x.covers, func(o *claim) bool { return o == c })
 	}
@@ -41,11 +42,13 @@ func (x *index) mayHave(k keyspace.Key) bool {
 	return x.wider > 0 || x.points[k.Head()] > 0
 }
 
-// A node is a claim's place in its table's interval tree, which is a treap. The nil claim is the empty tree.
-type node struct {
-	left, right *claim
-	reach       *keyspace.Key // the greatest end of a span in the subtree
-}
+// A node is a claim's place in its table's tree. Claims are shared, so they have no owner.
+type node = intervals.Node[*claim, struct{}]
+
+func (c *claim) Span() *keyspace.Range  { return &c.span }
+func (c *claim) Before(o *claim) bool   { return c.compare(o) < 0 }
+func (c *claim) Priority() uint64       { return keyspace.Mix(c.number) }
+func (c *claim) Owner() (none struct{}) { return none }
 
 // compare orders claims by their spans. Runs are never shared, so their numbers tell them apart.
 func (c *claim) compare(o *claim) int {
@@ -69,103 +72,30 @@ func (p *piece) shape() int {
 	return len(p.run)
 }
 
-// above uses the number and not the key, which a client could choose so as to unbalance the tree.
-func (c *claim) above(o *claim) bool { return keyspace.Mix(c.number) > keyspace.Mix(o.number) }
-
 // find returns the claim that can be shared for p, or nil.
-func (c *claim) find(p *piece) *claim {
-	for c != nil && p.run == nil {
-		switch order := c.comparePiece(p); {
+func (x *index) find(p *piece) *claim {
+	for n := x.root; n != nil && p.run == nil; {
+		switch order := n.Item.comparePiece(p); {
 		case order > 0:
-			c = c.left
+			n = n.Left
 		case order < 0:
-			c = c.right
+			n = n.Right
 		default:
-			return c
+			return n.Item
 		}
 	}
 	return nil
 }
 
-// insert returns the new root, as remove and join do.
-func (c *claim) insert(x *claim) *claim {
-	switch {
-	case c == nil:
-		return x.mend()
-	case x.above(c):
-		x.left, x.right = c.split(x)
-		return x.mend()
-	case c.compare(x) > 0:
-		c.left = c.left.insert(x)
-	default:
-		c.right = c.right.insert(x)
-	}
-	c.extend(x)
-	return c
-}
-
-func (c *claim) split(at *claim) (before, after *claim) {
-	if c == nil {
-		return nil, nil
-	}
-	if c.compare(at) > 0 {
-		before, c.left = c.left.split(at)
-		return before, c.mend()
-	}
-	c.right, after = c.right.split(at)
-	return c.mend(), after
-}
-
-func (c *claim) remove(x *claim) *claim {
-	switch {
-	case c == x:
-		return c.left.join(c.right)
-	case c.compare(x) > 0:
-		c.left = c.left.remove(x)
-	default:
-		c.right = c.right.remove(x)
-	}
-	if c.reach == &x.span.Hi {
-		c.mend()
-	}
-	return c
-}
-
-func (c *claim) join(after *claim) *claim {
-	switch {
-	case c == nil:
-		return after
-	case after == nil:
-		return c
-	case c.above(after):
-		c.right = c.right.join(after)
-		return c.mend()
-	}
-	after.left = c.join(after.left)
-	return after.mend()
-}
-
-func (c *claim) mend() *claim {
-	c.reach = &c.span.Hi
-	c.extend(c.left)
-	c.extend(c.right)
-	return c
-}
-
-func (c *claim) extend(by *claim) {
-	if by != nil && c.reach.Less(*by.reach) {
-		c.reach = by.reach
-	}
-}
-
-// overlapping appends, in order, the claims whose spans overlap s and that come after the given one, if that is not nil.
+// overlapping appends, in order, the claims under n whose spans overlap s and that come after the given one, if that is not nil.
 // It stops when found has the most.
-func (c *claim) overlapping(found []*claim, s *keyspace.Range, after *claim, most int) []*claim {
-	for ; c != nil && len(found) < most && !c.reach.Less(s.Lo); c = c.right {
-		if after != nil && c.compare(after) <= 0 {
+func overlapping(n *node, found []*claim, s *keyspace.Range, after *claim, most int) []*claim {
+	for ; n != nil && len(found) < most && !n.Reach.Less(s.Lo); n = n.Right {
+		c := n.Item
+		if after != nil && !after.Before(c) {
 			continue
 		}
-		if found = c.left.overlapping(found, s, after, most); len(found) == most || s.Hi.Less(c.span.Lo) {
+		if found = overlapping(n.Left, found, s, after, most); len(found) == most || s.Hi.Less(c.span.Lo) {
 			break
 		}
 		if !c.span.Hi.Less(s.Lo) {
