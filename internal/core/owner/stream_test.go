@@ -250,7 +250,7 @@ func TestSmallChangesShareABatchBesidePreparedBranches(t *testing.T) {
 	s, p, _ := newPreparedPair(t)
 	const calls = 20
 	for key := range int64(calls) {
-		p.send(lockOf(1, 1, 100+key))
+		p.send(lockOf(1, 2+uint64(key), 100+key))
 	}
 	if len(s.mail) != fewBatches {
 		t.Errorf("%d calls have sent %d batches before any answer", calls, len(s.mail))
