@@ -197,3 +197,17 @@ func TestSingleRangesOfAShardedTableNeverDeadlock(t *testing.T) {
 	}
 	callers.Wait()
 }
+
+// BenchmarkRange is one caller that takes a range and releases it.
+func BenchmarkRange(b *testing.B) {
+	c := dial(b, shared)
+	for _, table := range []rowlock.Table{newTable(), newShardedTable()} {
+		b.Run("sharded="+strconv.FormatBool(table.IsSharded()), func(b *testing.B) {
+			for b.Loop() {
+				txn := c.Begin()
+				_, err := txn.LockRange(b.Context(), table, rowlock.Exclusive, rowlock.Int(1), rowlock.Int(100))
+				wantErr(b, errors.Join(err, txn.Release(b.Context())), nil)
+			}
+		})
+	}
+}
