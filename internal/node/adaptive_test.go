@@ -33,25 +33,34 @@ func (c cluster) scatter(txn *rowlock.Txn, table rowlock.Table, mode rowlock.Mod
 
 func TestAScatteredSettlementBlocksOnlyItsRowsAndOutlivesItsOwner(t *testing.T) {
 	t.Parallel()
+	t.Run("a whole table under an adaptive budget", func(t *testing.T) { settleThroughFailover(t, 0, true) })
+	t.Run("a sharded table at the defaults", func(t *testing.T) { settleThroughFailover(t, rowlock.Sharded(0), false) })
+}
+
+func settleThroughFailover(t *testing.T, table rowlock.Table, adaptive bool) {
+	t.Parallel()
 	const rows = 50_000
 	cfg := besideCoordinator(3)
-	cfg.Budget, cfg.Adaptive = 0, true
+	cfg.Budget, cfg.Adaptive = 0, adaptive
 	c := start(t, cfg)
 	client := c.dial()
 	settlement := client.Begin()
-	_, err := c.scatter(settlement, 0, rowlock.Exclusive, 0, rows)
+	_, err := c.scatter(settlement, table, rowlock.Exclusive, 0, rows)
 	c.must(err)
 	owner, _ := c.protected(0, 0)
-	_, err = c.scatter(settlement, 0, rowlock.Exclusive, rows, 1000) // its answer says that the standby has all
+	for shard := 1; table.IsSharded() && shard < client.Shards(); shard++ {
+		c.protected(0, rowlock.Table(shard))
+	}
+	_, err = c.scatter(settlement, table, rowlock.Exclusive, rows, 1000) // its answer says that the standby has all
 	c.must(err)
 	c.kill(owner)
-	grant, err := c.scatter(settlement, 0, rowlock.Exclusive, rows+1000, 1000)
+	grant, err := c.scatter(settlement, table, rowlock.Exclusive, rows+1000, 1000)
 	if err != nil || grant.Entries != rows+2000 || grant.Budget != keyspace.MostBudget {
 		t.Fatalf("after the failover it is granted %+v, %v", grant, err)
 	}
 	for row := int64(0); row < 2*rows; row += 997 {
 		rival := client.Begin()
-		grant, err := rival.TryLock(c.Context(), 0, rowlock.Exclusive, scatteredKey(row))
+		grant, err := rival.TryLock(c.Context(), table, rowlock.Exclusive, scatteredKey(row))
 		if held := row < rows+2000; held && !errors.Is(err, rowlock.ErrConflict) || !held && (err != nil || grant.Budget != keyspace.MostBudget) {
 			t.Fatalf("row %d gives %+v, %v", row, grant, err)
 		}

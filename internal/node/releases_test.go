@@ -99,8 +99,10 @@ func (r release) wantServed(above int64, budgets map[string]int) int64 {
 			r.Errorf("it has %d shards, and the settings %v", shards, tables)
 		}
 	}
-	if s := tables.Of("999"); s.Adaptive || s.Budget != 10_000 || s.ExactLimit != 10_000 {
-		r.Errorf("a table without settings has %+v", s)
+	for _, table := range []string{"999", "s999"} {
+		if s := tables.Of(table); s.Adaptive || s.Budget != 10_000 || s.ExactLimit != 10_000 {
+			r.Errorf("table %s has no settings, and %+v", table, s)
+		}
 	}
 	fence := r.fenceAt(r.nodes[0].addr)
 	if fence <= above {

@@ -20,6 +20,24 @@ func TestSettingsInForce(t *testing.T) {
 	}
 }
 
+func TestOnlyANewClusterWithoutABudgetGivesShardedTablesAnAdaptiveOne(t *testing.T) {
+	founded, _ := Empty(1, Settings{})
+	withBudget, _ := Empty(1, Settings{Budget: 50})
+	for name, c := range map[string]struct {
+		tables Tables
+		limit  int
+	}{
+		"a new cluster":            {founded.Tables, 16_000_000},
+		"one that has a budget":    {withBudget.Tables, 50},
+		"a table that has its own": {Tables{Default: founded.Tables[Default], "s7": {Budget: 60}}, 60},
+		"an earlier release's":     {Tables{Default: {}}, 10_000},
+	} {
+		if got := c.tables.Of("s7"); got.ExactLimit != c.limit {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
 func TestWhichBudgetsAreAdaptive(t *testing.T) {
 	const least, most = 10_000, 16_000_000
 	founded := func(defaults Settings) Settings {
