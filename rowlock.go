@@ -73,9 +73,8 @@ type Table = keyspace.Table
 // Sharded returns a table that spreads its keys over all shards, for traffic that one owner cannot carry.
 // It is never coarsened, and a range there asks every shard. It is a different table from Table(id).
 //
-// Tables are whole by default because of those limits, and because a call of many keys then needs one owner. On older code and
-// four nodes, sharding took transactions of one key from 38,000 a second to 156,000, and those of 1 to 30 keys from 37,000 down to
-// 20,000. So shard a table whose calls are small once its owner's core is full (journal/earlier-runs-on-one-machine.md).
+// Tables are whole by default because a call of many keys then needs one owner, and requests share more packets. Eight owners
+// carried twice what one did. So shard a table whose calls are small once its owner's core is full (journal/ranges-on-sharded-tables.md).
 func Sharded(id uint64) Table { return keyspace.Sharded(id) }
 
 // A Mode is the strength of a lock. One that conflicts with all that another does is stronger, and does for it.

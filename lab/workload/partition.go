@@ -7,8 +7,8 @@ import (
 	"rowlock/internal/core/keyspace"
 )
 
-// Partitioned is the client of a database whose tables have outgrown one owner. It follows the recipe in docs/scale.md:
-// each range partition is locked as a table of its own, and a call for keys in several becomes one LockAll.
+// Partitioned is the client of a database whose tables have outgrown one owner.
+// Each range partition is locked as a table of its own, and a call for keys in several becomes one LockAll.
 //
 // The daytime keys are cut into equal ranges. The keys above them are dealt out in ranges of the same width,
 // so that a settlement passes through the very partitions that short transactions use.
