@@ -279,6 +279,7 @@ These are fixed.
 |  | [A call of many frames was starved of credit](a-call-of-many-frames-was-starved-of-credit.md) |
 |  | [An only holder logged a branch that its new standby lacked](an-only-holder-logged-what-its-new-standby-lacked.md) |
 |  | [The keys of a call that was failing got another refused](a-failing-calls-keys-refused-another.md) |
+|  | [A doubt lasted once for each owner](doubt-lasted-once-for-each-owner.md) |
 |  | [A candidate that had dropped its copy was named as the standby](a-candidate-without-its-copy-was-named.md) |
 |  | [The ledger believed an error that came after its commit](the-ledger-believed-an-error-after-its-commit.md) |
 |  | [A crowded standby discarded its copy of prepared locks](a-crowded-standby-discarded-prepared-locks.md) |

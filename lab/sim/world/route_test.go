@@ -539,3 +539,27 @@ func moveFromFarClient(t *testing.T, roundTrip time.Duration, late bool) {
 		t.Errorf("at a round trip of %v the shard is at %s, and the holder has ended with %v", roundTrip, d.etcd.shards[shard].owner.node.Name, a.Cause())
 	}
 }
+
+// Rule 17.8. Its lease is shorter than a round trip, so no answer can be trusted.
+func TestDoubtEndsInTimeThoughManyOwnersAnswerTooLate(t *testing.T) {
+	t.Parallel()
+	d := newBedWithStandbys()
+	d.Jitter = time.Millisecond
+	x, tables := d.begin(d.AddClient(wire.MinLease)), d.apart(12)
+	x.Durable = true
+	d.run(time.Second)
+	for _, table := range tables {
+		d.take(x, table, 1)
+	}
+	for range 7 { // in one step it would cost the lease
+		d.Reroute(x.client.Host, ^x.client.Host, 100*time.Millisecond)
+		d.run(3 * time.Second)
+	}
+	if d.run(10 * time.Second); x.Cause() != nil {
+		t.Fatal(x.Cause())
+	}
+	outcome := x.outcomeOf(tables[0], 2)
+	if d.run(wire.LongestDoubt + 2*time.Second); *outcome == errStillOut {
+		t.Error("its call has not returned")
+	}
+}
