@@ -95,9 +95,11 @@ func (r *run) edges(yield func(*edge) bool) {
 // reported is for world.World.OnReport.
 func (r *run) reported(n *world.Node, report *wire.Report) {
 	// A shadow's replacement that keeps gaps goes round a new holder, which is reported all the same.
+	// So is one inside a replacement that a new budget has only just made needless.
 	keepsGaps := slices.ContainsFunc(r.tables, func(t table) bool { return t.limits.KeepGaps })
+	mayBeReplanned := keepsGaps || n.Settings > 0 && r.Now-n.SettingsAt < wire.Tick
 	for _, e := range report.Edges {
-		if t := r.txn(e.Seq); t != nil && !(keepsGaps && e.Kind == wire.Edge_HELD) && !t.hasWaited && len(t.blocked) == 0 && r.views[report.Shard].node == n {
+		if t := r.txn(e.Seq); t != nil && !(mayBeReplanned && e.Kind == wire.Edge_HELD) && !t.hasWaited && len(t.blocked) == 0 && r.views[report.Shard].node == n {
 			r.fail(Quiet, "%s reports %s", n.Name, t)
 		}
 	}

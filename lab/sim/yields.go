@@ -213,7 +213,8 @@ func (r *run) auditYields() {
 		if c := r.dueYield(t); c != nil && r.lasts(DueYield, c, yieldBound) {
 			r.fail(DueYield, "%s waits for an idle holder, and others wait for it", c)
 		}
-		if t.Awaits() && t.awaits != nil && !slices.ContainsFunc(t.awaits, r.isThere) && r.lasts(RetryWaits, t, yieldBound) {
+		lacksCredit := r.MostCredit != 0 && len(t.asks) == 0 // its AWAIT is a newcomer's, and has yet to leave (rule 2.7)
+		if t.Awaits() && t.awaits != nil && !lacksCredit && !slices.ContainsFunc(t.awaits, r.isThere) && r.lasts(RetryWaits, t, yieldBound) {
 			r.fail(RetryWaits, "%s has not come back after %v", t, t.awaits)
 		}
 	}

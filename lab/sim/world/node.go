@@ -24,9 +24,10 @@ type Node struct {
 
 	Zone       int
 	Owner      *owner.Owner
-	Request    wire.Request // the one being handled, if any
-	Settings   int          // how many changes of the settings it has learned of
-	Reordering bool         // the present step is a searcher's order that lets a call pass others
+	Request    wire.Request  // the one being handled, if any
+	Settings   int           // how many changes of the settings it has learned of
+	SettingsAt time.Duration // and when of the latest
+	Reordering bool          // the present step is a searcher's order that lets a call pass others
 
 	incarnation  *incarnation // nil until it has joined
 	joining      bool

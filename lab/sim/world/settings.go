@@ -17,7 +17,7 @@ func (w *World) SetLimits(limits func(keyspace.Table) held.Limits) {
 }
 
 func (n *Node) readSettings() {
-	n.Settings = n.world.settings
+	n.Settings, n.SettingsAt = n.world.settings, n.world.Now
 	n.Owner.SetLimits(n.world.Limits)
 }
 
