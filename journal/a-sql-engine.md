@@ -107,4 +107,13 @@ A fourth run with one batch had not ended after 300 s, and was stopped. We do no
 - **One run lost the settlement's locks.** Its front end was silent for 6.4 s while it built the commit, and one collection's marking took 6.3 s. We take it that the collector waited for copies of a slice of three million entries, which Go cannot interrupt. So the commit now goes in parts, and no process has such a slice. The slowest transfers no longer gather there.
 - **The goal of twice the calm p99 is not shown.** What is left is spread over the whole UPDATE, and looks like eight processes on two cores.
 
-Next, run `go test -C examples/sql -tags gms_pure_go -run '^$' -bench Settlement -benchtime 1x -v .` on a quiet machine with eight cores or more, and with `mariadbd` on the path.
+### On a quiet machine
+
+These are single runs of `go test -C examples/sql -tags gms_pure_go -run '^$' -bench Settlement -benchtime 1x -v .` on 32 quiet cores, under an adaptive budget. Transfers kept their 100 a second, and none failed.
+
+| | calm: median and p99, ms | beside the UPDATE | slowest | the UPDATE and its commit, s |
+| --- | --- | --- | --- | --- |
+| the example on rowlock | 5.2, 7.1 | 5.2, 12.0 | 72 | 45.5 and 7.9 |
+| MariaDB | 1.8, 2.8 | 2.0, 3.1 | 5 | 7.4 and under 0.1 |
+
+So the p99 is 1.7 times the calm one, which meets the goal. rowlock takes 13% of a mean transfer when calm, 15% beside the UPDATE, and 12% of the slowest 1%. It takes 1.3 s of the settlement's 53, or 2.4%.

@@ -50,6 +50,7 @@ Slices would need the bound on entries to give way for a while, and dropping who
 
 ## The steps that it can reach
 
+[Some have since been shortened](bystanders-of-a-scattered-settlement.md#steps).
 These are from `BenchmarkLongestSteps` in `internal/core/held`, with 2M keys held, on a busy machine. Each cell is integers, and keys of 36 bytes. The goal is 5 ms.
 
 | step, ms | before | now | what changed |
@@ -100,7 +101,7 @@ Since 996c1973 spinning no longer backs off while cores are idle. These runs are
 
 So the median is better, and the goal is still missed, twice for the worst second too. The slowest 1% spend 84 to 93% of their time under way, and at most 3% in a queue. About half of them had their longest call in the table of the larger settlement, against a third of the others.
 
-**What stands in the way** is not found. The last row says that it is not the settlement's client, and not only the owner. There the bystanders' process did nothing new, and still began its transactions almost four times as late, while its slowest calls were spread over the tables as the quick ones were.
+**What stands in the way** was [found later](bystanders-of-a-scattered-settlement.md), and not here. The last row says that it is not the settlement's client, and not only the owner. There the bystanders' process did nothing new, and still began its transactions almost four times as late, while its slowest calls were spread over the tables as the quick ones were.
 So part of the tail comes from sharing a machine with the rebuilds and the collectors, through its scheduler or its host. Next, run the generator on a machine of its own, and trace the scheduler on the nodes' (`perf sched`). The rest is the owner's step of 0.5 to 0.8 ms, which only packing in slices shortens.
 
 ## Wrong guesses

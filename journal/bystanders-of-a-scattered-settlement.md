@@ -1,0 +1,114 @@
+# A scattered settlement's upkeep makes little garbage, and gives way
+
+- **Problem.** Beside a scattered settlement of 8M keys, bystanders' p99 was up to 4.6 times the calm one. The goal is 2, and [the cause was not known](adaptive-budget.md#where-bystanders-time-goes).
+- **Options.** Less garbage, or rarer collections. A rebuild that yields its core, or moves to another. Packing in the grant, on the working thread, or in the poller's idle time. Smaller frames.
+- **Choice.** Less garbage and rarer collections, a rebuild that yields, and packing in idle time.
+- **Deciding number.** Nodes collected 23 times a second, and without those moments the p99 was 3.0 ms in place of 4.3. Now they collect twice a second.
+- **Status.** It stands. @STATUS@
+
+*The code of what lost.* [One patch](figures/long-events-beside-a-settlement.patch) has the recorder of events, the reader of the scheduler's trace, and the variants behind environment variables. It is for an earlier form of 1273026c.
+[Another](figures/a-spinner-that-moves.patch) has a spinner that leaves a shared core. All checks were model-run.
+
+## How the causes were found
+
+Earlier attempts changed one thing and compared p99s, which differ by more than that from run to run. So every process now wrote its long events into a file, on one clock:
+collections, turns, rebuilds, and each `sched_yield` of a spinner that took over 0.1 ms. The p99 was then worked out again without the transactions that were due during one kind of event.
+
+These runs are `rowlock bench scattered --scatter 16 --duration 10s --rows 3000000,1100000` on 32 quiet cores, before any change. Nodes and generator had 16 cores each. Rates are for the four nodes together.
+
+| event | a second | ms a second | when calm | p99 without those moments, ms |
+| --- | --- | --- | --- | --- |
+| none left out | | | | 4.3, and 0.68 when calm |
+| a node collects, for 5.6 ms | 23 | 134 | 3 | 3.0 |
+| a poller has lost its core, for up to 5 ms | 1,150 | 421 | 112 | 3.7 |
+| a turn, mostly of a settlement's call | 1,270 | 459 | 14 | 3.3 |
+| a standby's replay | 480 | 182 | 0 | 4.1 |
+| all of these | | | | 2.3 |
+
+Except for collections, only events of over 0.8 ms were left out. There are three causes, and each hides the mending of the others.
+
+1. **Garbage.** A key of 16 bytes left 330 bytes of it at the owner, and nearly as much at the standby. Leaves were 41% of that, and inboxes 27%.
+2. **Threads share a core while twenty stand idle.** A poller that spins yields to whoever is queued on its core. Beside a settlement it often got the core back only after a millisecond or two. We first blamed the thread that rebuilds, which is a part of it.
+   We take it that Linux does not count a halted virtual core as idle when it wakes a thread, since the effect had gone with cores that were kept awake. That was not checked in the kernel.
+3. **The step.** A grant also packed the call before it, on the owner's poller and then on the standby's.
+
+## What each change gains
+
+The same command, unpinned, in single runs. Each row lacks one change. The first sitting had no reuse yet, and allowed 256 MiB of garbage from the start.
+
+| sitting | variant | p99, and calm, ms | p99 of the generator's lateness, ms | collections a second | the standby's long turns, ms a second |
+| --- | --- | --- | --- | --- | --- |
+| 1 | all, and smaller frames | 3.0, 1.0 | 0.33 | 1.0 | 64 |
+| 1 | collections as before | 3.1, 0.88; 1.9 between them | 0.52 | 22 | 60 |
+| 1 | a rebuild keeps its core | 3.4, 0.82 | 0.70 | 1.0 | 57 |
+| 1 | no packing in idle time | 2.8, 1.0 | 0.26 | 1.0 | 169 |
+| 2 | all | 3.6, 1.4; and 3.7, 1.5 | 0.43 | 1.9 | 55 |
+| 2 | a rebuild keeps its core | 4.1, 1.1 | 0.78 | 1.8 | 54 |
+
+The second sitting's host was noisier. The very first run of the first sitting had all changes, and a p99 of 7.4 ms, presumably because the machine's memory had never been touched.
+
+- **Reuse.** Package `spare` keeps leaves, inboxes and records' lists for their next use. The store then allocates 75 bytes for a key of 36, and 359 without it. A group counts its readers, so bytes that an image or another rebuild may read are left to the collector.
+- **Rarer collections.** A node allows the garbage of 3 s, within the bounds that it had. Alone, with no bound but 256 MiB, that doubled the page faults and gained next to nothing. So the garbage had to shrink too.
+- **Giving way.** A rebuild yields its core every 20 µs while cores are idle. It halves the generator's lateness, and does not appear in the scheduler's trace as what others wait for.
+- **Packing in idle time** did not show in the p99. It takes a settlement's call from 1.06 to 0.84 ms, and one client's 3M keys from 2.75 and 3.52 s to 2.49 and 2.94 on four busy cores. It is kept for that, and because it takes two thirds off the standby's long turns.
+  On the working thread it had gained nothing, where each slice competes with the poller for the shard's mutex.
+
+## What lost
+
+| | p99, and calm, ms |
+| --- | --- |
+| `GOMAXPROCS=4` in the nodes, so that a collection wakes fewer threads; nothing else changed | 3.5, 1.2 |
+| that, with huge pages and the earlier attempts | 6.0, 1.3. One turn took 14 ms |
+| a rebuild that moves to another core when it finds its own shared | 4.0, 1.2 |
+| that, with frames of 4 KiB that each end a turn | 4.6, 1.2 |
+
+Smaller frames did shorten the median long turn from 0.20 to 0.15 ms.
+
+## What is left
+
+A second of `perf record` showed who had the core whenever a thread had waited for over 0.4 ms. Of about 1,050 ms, 740 were a node's poller, in a turn or packing, and 260 were the generator's threads. Rebuilds and collections were under 10 each.
+Some of those waits are the working thread's, which has given way. The rest is four nodes and their load on one machine, whose kernel puts two of them on one core. Between all long events the p99 is 2.0 ms, and 1.3 with integers.
+
+The first second is the worst, at 5 to 9 ms. The first 16,384 keys are hashed, imaged and packed within 12 ms, and the heap grows.
+
+@FINAL@
+
+## Steps
+
+These are from `BenchmarkLongestSteps` with 2M keys, on a busy machine, in ms. Each cell is integers, and keys of 36 bytes. The benchmark now collects before it times.
+
+| step | before | now |
+| --- | --- | --- |
+| a coarsening that keeps gaps | 12, 10 | 2.9, 3.2 |
+| the same over as many shared keys | 48, 42 | 12, 14 |
+| a coarsening over 9,000 of 2M shared keys | 10, 21 | 11, 14 |
+| one of `NoKeyUpdate` around 9,000 exclusive keys | 7, 13 | 6, 19 |
+| the grant of 500,000 new keys | 4.5, 22 | 5.6, 7.9 |
+| that of 500,000 upgrades | 199, 299 | 208, 309 |
+
+Keeping gaps spent its time in inboxes. A search there now turns most entries down by one comparison of words, and a pack is cut into 256 pieces at most, where it was 512. `Key.Len` no longer reads a long key's bytes, which was a cache miss for each key of a huge call.
+
+**The goal of 5 ms is missed by all rows but the first.** They need keys in two modes, or one call of hundreds of thousands. Slices would cure them all, but a waiter and a promoted standby must see all of a grant or none, and [that has no cheap form](bugs/some-steps-still-grow-with-one-transaction.md).
+Two rules would meet the figure, and neither was taken. To coarsen every call of over 10,000 keys trades one stall of 8 ms for a table lock. To refuse replacements over 2,000 weaker keys trades 14 ms for `ErrLimit`.
+
+With 8M keys in one mode, a bystander's range takes 0.01 ms, a rollback 0.1, a coarsening 0.03, a slice of an image or of its replay 0.3 at the p99, and an `Unlock` of 1,000 keys 1.3 to 2.5 at the median and 9 at worst.
+
+## Rows a second, and a first copy
+
+`BenchmarkFirstCopy` in `internal/node` locks 8M mirrored keys in calls of 1,000, kills the standby, and waits until the next is named. With few keys that takes 0.3 s.
+
+| | rows a second | s until the next standby |
+| --- | --- | --- |
+| integers, on 32 quiet cores | 1,070,000 | 2.5 |
+| 16 bytes, likewise | 891,000 | 3.4 |
+| 16 bytes, on four cores of another machine, once beside other tests | 1,080,000, and 660,000 | 1.5, and 3.0 |
+
+So 500,000 rows a second is met, and a copy in 2 s only sometimes. The two ends need 0.3 to 0.7 s of CPU each, and the owner's thread rests half of the time so that the shard's callers get its mutex.
+
+Twenty settlements of 8M keys of 16 bytes still finish on one node of 2 GiB, with 1,268 MiB of lock memory, 2,071 MiB of RSS and no refusal.
+
+## Wrong guesses
+
+- That the collector was no cause, because turning it off had gained nothing. A heap that only grows pays in page faults instead.
+- That rebuilds outside the mutex cost bystanders nothing.
+- That a rebuild which yields would leave the pollers their cores. They then took them from one another.
