@@ -146,7 +146,7 @@ func (b Books) Settle(ctx context.Context, name string, last, interest int64) er
 			_ = b.forget(ctx, name) // or else finish does, which takes longer
 			return pgfence.Run(ctx, b.Locks, finish)
 		}
-		if !twophase.Transient(err) || ctx.Err() != nil {
+		if mayPass := twophase.Transient(err) || errors.Is(err, rowlock.ErrAborted); !mayPass || ctx.Err() != nil {
 			return err
 		}
 	}
