@@ -4,7 +4,7 @@
 - **Options.** Less garbage, or rarer collections. A rebuild that yields its core, or moves to another. Packing in the grant, on the working thread, or in the poller's idle time. Smaller frames.
 - **Choice.** Less garbage and rarer collections, a rebuild that yields, and packing in idle time.
 - **Deciding number.** Nodes collected 23 times a second, and without those moments the p99 was 3.0 ms in place of 4.3. Now they collect twice a second.
-- **Status.** It stands. @STATUS@
+- **Status.** It stands. **The goal is still missed:** at a third of the size, the p99 is 2.2 times the calm one with integers, and 2.5 to 2.7 times with keys of 16 bytes.
 
 *The code of what lost.* [One patch](figures/long-events-beside-a-settlement.patch) has the recorder of events, the reader of the scheduler's trace, and the variants behind environment variables. It is for an earlier form of 1273026c.
 [Another](figures/a-spinner-that-moves.patch) has a spinner that leaves a shared core. All checks were model-run.
@@ -70,8 +70,6 @@ A second of `perf record` showed who had the core whenever a thread had waited f
 Some of those waits are the working thread's, which has given way. The rest is four nodes and their load on one machine, whose kernel puts two of them on one core. Between all long events the p99 is 2.0 ms, and 1.3 with integers.
 
 The first second is the worst, at 5 to 9 ms. The first 16,384 keys are hashed, imaged and packed within 12 ms, and the heap grows.
-
-@FINAL@
 
 ## Steps
 
