@@ -126,3 +126,19 @@ On a quiet machine of 32 cores, in three alternating runs of 3 s, the bystanders
 
 So the rule helps beside an overloaded merchant, and costs 25 to 55 MiB. **In the sale it does not show, and to blame the collectors was a wrong guess:** with none at all the p99 is still four to seven times the calm one.
 What remains is presumably the owner's one reading thread during the rush. The next step is to see that in the breakdown of the slowest 1%, and then to decline doomed waits, which is still not built.
+
+## Would it help to decline doomed waits?
+
+Buyers without a timeout have no doomed wait, so they show the most that declining could gain. These are `rowlock bench sale --duration 3s` on six cores of a busy machine, whose calm p99 was 0.32 to 0.41 ms in all but one run.
+
+| | the bystanders' p99, ms | a request's p99 in its owner, ms |
+| --- | --- | --- |
+| as it is | 1.3, 1.6, 1.7, 1.7, 1.9, and once 12 | 0.07 to 0.26 |
+| `--patience 0` | 1.5 | |
+| `GOGC=off` in all processes | 1.0, 1.1, 1.2, 1.2, 1.3 | 0.10 to 0.13 |
+
+So where the owner carries the rush, declining gains nothing, and it was not built. The slowest 1% spend about 2 ms under way, and next to none of it in the owner. Here the collectors do show, as a third of the p99, and without them it is about three times the calm one.
+
+**Where the owner cannot carry the rush, the goal is missed by far.** The sale of 15,000 buyers beside 18,000 orders a second ran ten times on a machine of 32 threads, twelve for each, with all of them busy.
+The orders' p99 was 252 to 338 ms, against 2.3 to 3.1 before the sale. Nobody failed, and the last buyer finished after 6.5 to 8.1 s. One run on six faster cores had 2.8 ms, against 2.7.
+Declining might move that edge, and is still untried there.

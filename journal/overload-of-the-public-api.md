@@ -53,6 +53,28 @@ Each run measures its own peak just before, and the speed of a core varied by a 
 
 In 7 of the 18 runs on the quiet machine the p99 was back within a second. In the others it was not back in the 3 s that were left.
 
+## Marks clock themselves
+
+With 32 streams the line was all or nothing. No mark left while anything was late, and then one left each millisecond, which is several times what a core serves.
+So the node's open transactions swung between 5 and 4,000 several times a second, and a fifth of all transactions waited for a lock.
+
+Now each mark that joins the line lets the oldest out, since the transactions before it have started. While commands are late, only some do. Time adds one more every 10 ms, and more as the node stays prompt.
+
+The node had one core and the generator four. The quiet machine had six such loads side by side, and its rows are three alternate runs.
+
+| | waited for a lock, % | commits, % of the peak | thousands a second |
+| --- | --- | --- | --- |
+| 32 streams at twice the peak, before | 19 to 21 | 57, 57, 65 | 15.5 to 16.9 |
+| now | 6 to 7 | 54, 67, 70 | 16.9 to 17.8 |
+| 200 streams at three times, before | 9 to 12 | 78, 79, 88 | 10.7 to 14.4 |
+| now | 7 to 10 | 78, 87, 89 | 11.4 to 12.5 |
+| not kept: one in two leaves however late the commands are; 200 streams on a busy machine | 12 to 14, against 11 | 80 to 91, against 80 to 110 | |
+
+**The conflicts fall to a third with 32 streams, but the rate hardly rises, and 90% is still missed.** We had guessed that conflicts were most of the loss. What the rest is was not found.
+The open transactions still swing, if less, and the generator's own pauses are part of that. With `GOGC=1500` one run had 83%, and the one before it 69%, but the speed of a core varied by more than that.
+
+Single requests were not changed. On the busy machine, single runs had 92% at twice the peak, 85% at three times, and 103% with `--insist`. Their loss is still the first two seconds.
+
 ## What stands in the way
 
 - **Single requests lose their first two seconds.** A surge is noticed only after one, so that a burst is not refused. Until then the node takes in thousands of `Begin`s at full price, and `net/http` slows down with that many streams. From the third second on, the rate is about the peak.

@@ -217,16 +217,21 @@ func (in *intake) beginWith(ctx context.Context, asked *pb.Command, open opener)
 
 // mark answers once the latest first call has left its lobby, and the node keeps up with the caller. A caller that waits for marks then keeps a surge on its own side, where it costs the node nothing.
 func (in *intake) mark(c *command) error {
-	started, turn := in.started, in.stream.desk.marks.join()
-	if in.started = nil; started == nil && turn == nil {
-		in.stream.reply(c, &pb.Answer{}, nil)
-		return nil
+	var turn <-chan struct{}
+	started, line := in.started, &in.stream.desk.marks
+	if in.started = nil; started == nil {
+		if turn = line.join(); turn == nil {
+			in.stream.reply(c, &pb.Answer{}, nil)
+			return nil
+		}
 	}
 	return in.inBackground(c, func(context.Context) (*pb.Answer, error) {
-		for _, done := range []<-chan struct{}{started, turn} {
-			if done != nil {
-				<-done
-			}
+		if started != nil {
+			<-started
+			turn = line.join()
+		}
+		if turn != nil {
+			<-turn
 		}
 		return &pb.Answer{}, nil
 	})
