@@ -84,3 +84,8 @@ We had drawn two more nodes and four more client machines, and left out those fr
 With the former version's eight relays, and no ramp, it did 22,000 of 40,000. So placement was left as it is.
 
 *A rule that was wrong.* A relay ended its trunks when it gained any shard. In a first run, a sick node's idle shards thus took five of eleven relays away, for 10 s. A relay now leaves only when it is busy itself, and an owner replaces a lost one within 2 s.
+
+## Further questions for separate machines
+
+4. Do two payments of one client share more packets if a client's writes linger, or if batches are further apart?
+5. What holds on all 63 cores, beside both settlements and through the kill of an owner?
