@@ -3,8 +3,10 @@
 - **Problem.** A payment of `ledger` is twelve requests to four owners, and each had a packet to itself. So [63 cores held 15,000 payments a second](one-table-and-a-thousand-clients.md#the-ledger-on-63-cores) from 1,000 clients, where the target is 100,000.
 - **Options.** Put the four tables on one owner; use the public API's stream; or let a client's one connection to a relay carry its links to all owners.
 - **Choice.** The last. Package `relays` has the rules.
-- **Deciding number.** 50,000 a second hold, with none refused. On the same machines the former version fell behind at 25,000.
-- **Status.** It stands. **The target is missed.**
+- **Deciding number.** 59 cores carry 60,000 a second, with none refused and a p99 of 156 ms. The former version gives its relays about as many packets at 25,000.
+- **Status.** It stands. **The target is missed:** 100,000 a second held only with `LockAll` and `HeldUntil`, in one run of three, and no run beside settlements did. **Relays still do not stand ready** at a shard's next owner.
+
+*The code of what lost.* Lingering writes and longer batches are [a patch](figures/lingering-at-a-relay.patch) of 3374ec0d, with switches in the environment.
 
 All runs are model-run.
 
@@ -62,13 +64,15 @@ The smallest cluster that can is the target's: 63 cores of lock nodes, and enoug
 2. What gives way first, with and without settlements?
 3. What does the kill of the busiest owner cost at the highest rate that holds?
 
-## On separate machines
+## On separate machines: the first set
+
+These runs are of 3bfad2d1, but for later renaming.
 
     rowlock bench ledger --addr $SEEDS --calm --rate 50000 --warmup 12s --ramp 7s --duration 8s --floors 0 \
         --processes 7 --clients 9 --seed 1 --start-at $WHEN --generator $I/16 --save $I.json
 
 These are single runs of 6 to 12 s, each on a new cluster. There were three one-core coordinators, 13 four-core nodes, and 1,008 clients on 16 eight-core machines.
-We had drawn two more nodes and four more client machines, and left out those from which the host took a third or more. It still took a mean of 11 to 24% from relays and clients, and up to 65%. Which machines it hit changed from minute to minute.
+We had drawn two more nodes and four more client machines, and left out those from which the host took a third or more. We also gave the four tables to the nodes that had lost least. The host still took a mean of 11 to 24% from relays and clients, and up to 65%. Which machines it hit changed from minute to minute.
 
 | | offered a second | the host's share of the worst owner | failed | p50, p99 | |
 | --- | --- | --- | --- | --- | --- |
@@ -89,3 +93,67 @@ With the former version's eight relays, and no ramp, it did 22,000 of 40,000. So
 
 4. Do two payments of one client share more packets if a client's writes linger, or if batches are further apart?
 5. What holds on all 63 cores, beside both settlements and through the kill of an owner?
+
+## The second set
+
+These hosts were quieter. We left out one node and four client machines, so the lock nodes had 59 cores, with ten relays. The owners were again chosen for their quiet hosts. The runs are single, of 3374ec0d, and lasted 6 to 14 s.
+Rows marked † lack the results of one client machine of the sixteen, which could not be fetched. Each settlement locked about 50,000 rows a second, so 0.3 to 0.6M in all, and not the target's 10M.
+
+| `ledger`, with four calls | offered a second | refused, failed | p50, p99 in ms | a relay's segments a second |
+| --- | --- | --- | --- | --- |
+| four connections (188db422) † | 25,000 | none | 67, 178 | 139,000 |
+| one connection † | 50,000 | none | 43, 134 | 134,000 |
+| **beside both settlements** † | 50,000 | **none** | **50, 159** | 132,000 |
+| calm | **60,000** | **none** | 46, 156 | 149,000 |
+| batches of 8 ms | 60,000 | none | 62, 181 | 119,000 |
+| writes that linger for 1 ms | 60,000 | overloaded | 618, 6,490 | |
+| batches of 8 ms | 80,000 | overloaded, with 42,000 done | | |
+| through the public API's stream | 25,000 | none | 79, 408 | 175,000 |
+
+The segments are of both directions, and include the tunnel's own. **The stream** has one connection too, but every node is then a gateway, with one thin client for each calling machine. So the packets return between the nodes.
+On the first set it failed 1.8% of 25,000 a second, in a run that still sent streams to the coordinators.
+
+| 100,000 a second, with `--lock-all --trust-lease 50ms` | the host's share of the worst owner | result |
+| --- | --- | --- |
+| as it stands | 13% | **held:** p50 14 ms, p99 49, none refused |
+| | 27%; 41% | overloaded twice, with 65,000 and 55,000 done |
+| writes that linger | 17% | held: 15, 58 |
+| batches of 8 ms | 45% | overloaded |
+| both | 1%; 22% | held: 16, 70; overloaded |
+| both, beside settlements | 6% | none failed, but 478,000 calls were refused and repeated; p99 4.5 s |
+| as it stands, beside settlements | 37% | overloaded, and no generator ended in time |
+| with `Validate`: as it stands, and with batches of 8 ms | 33%; 14% | likewise, twice |
+
+Lingering saved 7% of the relays' segments, and longer batches 20%, for 4 ms more a call. Neither decided whether a run held, so neither was kept.
+
+### The kill of the busiest owner
+
+The owner of the accounts and of their settlement was killed. Its standby had been a relay until then.
+
+| offered a second | failed | calls refused and repeated | the p99 was back after |
+| --- | --- | --- | --- |
+| 35,000, on the first set | none | 2,102 | 3 s |
+| **45,000** † | **none** | 2,267 | **5 s** |
+| 60,000 | 0.09% | 1.7 million | not within the 9 s that were left |
+
+In the first of these, the standby had its trunks 0.8 s after its promotion. Until then a thousand clients dialled it directly.
+
+### Where the time goes, at 60,000 a second
+
+| | half | 90% | the slowest 1% | the limit, and how it was counted | where the time went | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| a payment gets its locks | 46 ms | the quickest 90% took 48 on average | p99 156 ms; 178 on average | four calls of two round trips of 2 ms, and half a batch: 24 ms | 47.3 ms under way, 0.33 begun late, 0.02 queued for a lock | 172 ms under way, 3.6 begun late, 1.8 queued. No table stands out, so we take it to be the machines that lost a third or more to the host |
+
+| machines (the mean, in % of their cores) | computing | system calls, interrupts and the tunnel | taken by the host | idle |
+| --- | --- | --- | --- | --- |
+| 4 owners | 12 | 12 | 1 | 72 |
+| 10 relays | 10 | 37 | 9 | 42 |
+| 16 client machines | 15 | 25 | 16 | 42 |
+| 3 coordinators | 5 | 9 | 2 | 82 |
+
+## What stands in the way
+
+- **An owner has two speeds, and it is now the limit.** At 100,000 a second it uses 0.55 of a core while its grants are [thin](thin-grants.md). A grant that is held for 100 ms is inflated. In every overload at that rate the owners used 1.3 cores for 55,000 to 80,000, and their profiles show branches where there had been thin grants.
+  A table is worked on by one core at a time. So one stall that makes holds last 100 ms leaves the owner too slow to end it. We infer this, and did not try a longer life for thin grants, on which the rules for long locks rest.
+- **Refusals are dear under `LockAll`.** One owner refuses, `Run` repeats the call, and the other three have granted and released for nothing.
+- **Relays come after the crowd.** A standby could keep trunks to its owner's relays, and a client could ask its relay for an owner by address before it dials. Then no client would meet an heir directly. That was not built.

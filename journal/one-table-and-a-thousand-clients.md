@@ -5,7 +5,7 @@
 - **Choice.** The last two.
 - **Deciding number.** From the fifth second on, the median is 24 to 36 ms. It was 72 to 1,114 ms.
 - **Status.** It stands. **The goal that nobody is refused is missed:** a load that steps from nothing to 50,000 a second still has 134 to 15,114 refused in its first 2 s.
-  **So is the ledger's:** these machines hold 15,000 payments a second from 1,000 clients, and not 100,000.
+  **So is the ledger's:** these machines hold 15,000 payments a second from 1,000 clients, and not 100,000. [One connection for all owners](one-connection-for-all-owners.md) has since raised that.
 
 *The code of what lost* is [a patch](figures/relays-that-come-sooner.patch) of d968e9c8, with switches in the environment.
 
