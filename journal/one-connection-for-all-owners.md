@@ -45,6 +45,14 @@ Four owners were made to count as crowded, with four relays and 40 clients at 4,
 | 2394c0eb, `--lock-all` | 34 | 400 | 277 | 1.5 |
 | one connection, `--lock-all` | 12 | 219 | 176 | 0.9 |
 
+Loads that use no relay lost nothing. These are three runs each in turn, on 32 quiet cores.
+
+| | 9acce42a | 3374ec0d |
+| --- | --- | --- |
+| `uniform`, thousands a second | 231, 239, 254 | 238, 253, 236 |
+| `hot` | 30.3, 32.7, 34.2 | 29.6, 32.9, 31.7 |
+| `night --clients 200`, p99 in ms | 2.50, 1.62, 1.98 | 2.18, 1.53, 1.87 |
+
 ## An owner that stalls
 
 In [the third night](where-the-time-goes.md#the-third-night-at-2394c0eb), nearly all clients twice dialled the busiest owner, though its relays were well. A stall of 0.3 s does that: every relayed link falls silent, and the client cannot tell whose silence it is.

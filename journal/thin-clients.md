@@ -46,7 +46,7 @@ A second sitting had all of this round's other work too, and a busier host.
 
 So the goal for 200 clients holds only on a quiet host, and nothing shows a gain at 100,000 a second. `hot` was slower in the two turns in which the host was busiest. We do not know whether spinners that no longer rest are why.
 
-**One process cannot carry `ledger` at its full rate.** These are three runs of 5 s with four clients and four nodes, and settlements of 1.7M rows. No conflict was seen. The failures were not traced.
+**One process cannot carry `ledger` at its full rate.** These are three runs of 5 s with four clients and four nodes, and settlements of 1.7M rows. No conflict was seen. [The failures are the client's own refusals](#why-one-process-fails-payments).
 
 | | p50, ms | p99, ms | CPU of nodes + generator, µs |
 | --- | --- | --- | --- |
@@ -138,3 +138,19 @@ These are three model-run turns with b8a2a260 on 32 quiet cores, of which the ho
 | `night --clients 200` | 6.98, 6.34, 6.30 | 2.11, 2.29, 1.55 |
 | `uniform`, thousands a second | 223, 220, 224 | 251, 242, 283 |
 | `hot` | 29.8, 31.3, 32.1 | 31.6, 30.3, 32.6 |
+
+## Why one process fails payments
+
+These are model-run runs of `ledger` at 2394c0eb on 32 cores, with settlements of 1.7M rows in 5 s. Every payment that failed was refused by its own client as overload. None timed out or was aborted.
+
+| three runs each | failed | in which seconds | the median in seconds 2 to 4, ms |
+| --- | --- | --- | --- |
+| as it stands | 11, 14 and 14% | only the first two | 4 to 119, in episodes |
+| `GOGC=400`, in nodes and generator | 26, 0 and 13% | nearly all in the first two | 3 to 6 |
+
+So the later episodes come from collections. The failures come from the start, where the benchmark steps from a pause of 50 ms to 100,000 a second, which is close to all that the process can do.
+In the worst starts it completed 600 to 7,000 payments in a second, and began some a second late, while most cores stood idle. Its profile is flat, but for the growth of new stacks and heap.
+We take that to be [the pile's new memory](#the-calm-nights-with-a-p99-of-43-and-102-ms), **but have not shown it.** Dumps of the goroutines in three other starts found 200 to 21,000 callers waiting for their calls, and no crowd at any mutex.
+
+*A wrong guess.* In the first 40 ms nearly every payment waits at the accounts' gate, which has saved only 256 permits, and the client narrows its window for such waits. But runs failed just as well with unlimited permits, with a window that never narrows, and with both.
+Those had a host that took three or four cores, so they rule out only a large gain. `--ramp` now lets a warm-up begin gently. It was not tried here.
