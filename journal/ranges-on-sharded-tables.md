@@ -11,7 +11,7 @@
 ## What was already there
 
 `LockTable` had a range in every shard, so queues, shadows, recalls and deadlocks needed nothing new. Ranges wait for their parts in the order of shards, so two single calls never deadlock.
-Five refusals were deleted. The work was in the limit, in what a grant shows, and in code that had relied on the refusal.
+The refusals were deleted. The work was in the limit, in what a grant shows, and in code that had relied on the refusal.
 
 ## Counting a range once
 
