@@ -78,6 +78,7 @@ These entries were written for the present core.
 | [the-third-core](the-third-core.md) | fewer mechanisms, under a changed contract |
 | **The lock table** | |
 | [adaptive-budget](adaptive-budget.md) | a budget can be large, and fall where coarsening is free or needed |
+| [ranges-on-sharded-tables](ranges-on-sharded-tables.md) | a range is in every shard and counts in one; eight owners carry twice what one does |
 | [bystanders-of-a-scattered-settlement](bystanders-of-a-scattered-settlement.md) | the upkeep of packed keys makes little garbage, and gives way |
 | [packed-holdings](packed-holdings.md) | a large holding is packed into sorted leaves, and each key keeps its call |
 | [records](records.md) | records name their call; a segmented hash table, runs and logs |
