@@ -22,6 +22,8 @@ An old copy of a folder is just what that folder once was. So it can be noticed 
 The spares are the three nodes that come next by address, among those that own or stand by for some shard. An owner dials one only when it has a batch for it.
 A spare that lags, or is silent, is left out like any other disk.
 
+With no spare, a shard needs a recovery after any full stop, and not only after a power cut. Three nodes with one bad disk can come to that if they stop in turn, and the bad one is last.
+
 A log with no second disk needs no field in the mark. Its batches never say that it is whole, and a disk offers no log that is not.
 
 The simulator now puts old copies back beside such a log, and makes all disks but one hang before a power cut. 13,500 seeds restored 13,952 logs with no violation.

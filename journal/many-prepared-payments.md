@@ -6,7 +6,7 @@
 - **Deciding number.** With every sync taken out, the p99 of `Prepare` rose, from 24 to 46 ms to 68 to 95. With streams on other threads, it fell from over 100 ms or a refusal.
 - **Status.** It stands. The goal of three commits is missed. All runs were model-run.
 
-*The code of what lost.* FIXEDPOLLERS has two threads that always read the streams. The other trials were switches of a few lines, and were not kept.
+*The code of what lost.* 2e20c25d has two threads that always read the streams. The other trials were switches of a few lines, and were not kept.
 
 The benchmark is `go test ./clustertest -run XXX -bench PreparedPayments -benchtime 1x`, on 32 quiet cores with one virtual disk.
 
@@ -60,6 +60,21 @@ Each row is at 10,000 a second, in two or three runs of 3 s. The two groups were
 Collections cost bystanders about a third of their p99. A payment made 85 KB of garbage in the nodes, and now 72, of which 24 are bbolt's.
 A node could allow more garbage while it makes much, but a settlement's memory would then grow by as much. That was not built.
 
+## As built
+
+These are three runs of 4 s each, of 5fb6de3f. At 10,000 a second they alternated with 1273026c, which failed all three. The figures before the log are [older runs](the-log-of-prepared-locks.md#on-32-quiet-cores).
+
+| payments a second | `Prepare` p50 in ms | p99 | before the log | bystanders' p99 | before the log | a commit's p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5,000 | 7.1 to 8.0 | 15, 23, 20 | 6.0 to 7.5 | 1.4, 1.3, 1.3 | 1.1 to 1.3 | 1.8 to 2.0 |
+| 10,000 | 11 | 49, 48, 41 | 12 to 19 | 2.0, 2.1, 2.1 | 2.0 to 2.5 | 2.3 to 2.7 |
+| 10,000, and one log hangs | 12 | 36, 45, 29 | | 2.2, 2.1, 1.9 | | 2.4 to 2.5 |
+| 13,000 | 30, and two runs failed | 92 | | 2.8 | | 3.1 |
+
+So bystanders are about where they were without a log, and the p99 of `Prepare` is some 18 commits.
+The threads that always read the streams had a worse median, and a better p99 of 25 to 28 ms. Perhaps that is the 0.1 to 0.2 s before a connection moves, which is more than 1% of such a run,
+or connections move to and fro. Neither was traced.
+
 ## After a power cut
 
 A settlement of 8M scattered keys was attached after 7.0 to 7.9 s on four cores. The nodes took 1.9 s to form a raft group, and then waited 3 s for old leases, while one replayed the log in 2.7 s.
@@ -68,7 +83,12 @@ The image for the standby took 2 s, and that for the new log 1 s. On slower core
 Two fifths of that replay was the sorting of new keys, in the rebuilds of the packed tree. They are now dealt into buckets first, and a rebuild takes 244 ns a key, and not 343.
 I had guessed that the last second was `Attach` waiting out the earlier client's trust. To count that from the request gained nothing in one run, so it is more likely the log's image.
 
+On 32 slower cores it is now attached after 9.5, 8.9 and 10.0 s, where it took 10.1 to 10.9. That includes 1273026c, which changed when rebuilds run.
+It locks 506,000, 517,000 and 540,000 keys a second, which is 51, 59 and 56% of the mirrored rate. Both goals are met, with next to no margin.
+
 ## What is left
 
+- Trace the p99 at 10,000 a second, in longer runs.
+- A store with one sync would raise the settlement's rate, since each of its calls waits for a commit.
 - `Prepare` asks the home three times in turn. Fewer round trips need new rules for its races.
 - Both images are made by deferred work, which rests half of the time.

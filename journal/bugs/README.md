@@ -11,7 +11,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
-|  | [Ten thousand prepared payments a second overload three nodes](many-prepared-payments-overload-their-owners.md) |
 |  | [Some sick nodes keep their shards, and some healthy ones lose them](some-sick-nodes-are-misjudged.md) |
 |  | [A call yields for its own part](a-call-yields-for-its-own-part.md) |
 |  | [Workers that back off can keep a surge going](workers-that-back-off-keep-a-surge-going.md) |
@@ -374,6 +373,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Ten thousand prepared payments a second overload three nodes](many-prepared-payments-overload-their-owners.md) |
 |  | [An old folder is believed once the other disk has been left out](an-old-folder-is-believed-beside-a-slow-disk.md) |
 |  | [A prepared transaction's call never returned over a very slow route](a-far-prepared-call-never-returned.md) |
 |  | [One wrong bit in a lone node's log gave a prepared lock to a rival](a-damaged-root-undid-a-prepare.md) |
