@@ -247,6 +247,13 @@ func TestOnlyCallersThatSpinOnRefusalsMustPause(t *testing.T) {
 	}
 }
 
+// Once some pause, all who are refused do. So the backlog of a stall must not start that, or a plain surge would pile up its callers.
+func TestTheBacklogOfAStallIsNoSpinning(t *testing.T) {
+	c := newClient(DefaultMaxOpen, DefaultBurst)
+	c.begin(5*DefaultBurst, 1)
+	c.SlowRetry(func(pause time.Duration, _ <-chan struct{}) { t.Errorf("a caller pauses for %v", pause) })
+}
+
 func TestAPauseEndsOnceThePileHasGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, woken := newClient(DefaultMaxOpen, DefaultBurst), false
