@@ -4,7 +4,7 @@ Ids: none (found later). State: open.
 
 **Found by** the simulator, under [the narrower oracle](../standbys-in-the-simulator.md).
 
-[The latest figures](#at-432fcf41) are at the end. Every failure from `c64af51d` to `0e45de24` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
+[The latest figures](#at-d16f9a84) are at the end. Every failure from `c64af51d` to `0e45de24` has been traced. Two causes are left, and most often [a cycle outlasts a failover under a lease of 3 s](a-cycle-outlasts-a-slow-failover.md). But new causes kept coming, one in tens of thousands of seeds, so more are likely.
 None in these sweeps broke exclusion or a fence, or brought a transaction back.
 
 Any change to the core gives a seed another course, so replay one at its commit: `rowlock-lab sim --seed N`. A core plays about 60 seeds a second. Its profile is flat, so the search was made narrower and not faster:
@@ -231,3 +231,15 @@ With `-rapid.checks=1200`, the model of `held` [once found a weight that was one
 
 That is with the quick lease and phases. Of 20,000 seeds from 830,000,000, three had a late cycle.
 In 830018999 a call on a sharded table was withdrawn although its grant had come, while the count of its keys was still out. It held nothing afterwards. That is not fixed.
+
+## At d16f9a84
+
+A sweep now [names the known causes](../known-causes.md), and that entry has the figures. Seed 830018999 above was a false alarm of the oracle.
+Of 202,987 seeds from 908,000,000, 40 failed, and these two for an unknown cause. They were played just before that commit was rebased, and neither has a marked test.
+
+| seed | what is known |
+| --- | --- |
+| 908125968 | A range of one key was passed once too often. Its transaction had an older range waiting too, and a grant seems to be counted only against that one, as in 610204328 above. |
+| 908185649 | **Not traced.** A cycle stood for over 2 s. The only fault was that a member's client, whose lease was 0.54 s, heard no replies. |
+
+Each of the last five sweeps found new causes, about one in 50,000 seeds, so more are likely.
