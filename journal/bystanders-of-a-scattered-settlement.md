@@ -4,7 +4,7 @@
 - **Options.** Less garbage, or rarer collections. A rebuild that yields its core, or moves to another. Packing in the grant, on the working thread, or in the poller's idle time. Smaller frames.
 - **Choice.** Less garbage and rarer collections, a rebuild that yields, and packing in idle time.
 - **Deciding number.** Nodes collected 23 times a second, and without those moments the p99 was 3.0 ms in place of 4.3. Now they collect twice a second.
-- **Status.** It stands. **The goal is still missed:** at a third of the size, the p99 is 2.2 times the calm one with integers, and 2.5 to 2.7 times with keys of 16 bytes.
+- **Status.** It stands. The p99 is 1.5 times the calm one with integers. **With keys of 16 bytes the goal is still missed:** 2.6 times, or 2.1 if each node has its own cores.
 
 *The code of what lost.* [One patch](figures/long-events-beside-a-settlement.patch) has the recorder of events, the reader of the scheduler's trace, and the variants behind environment variables. It is for an earlier form of 1273026c.
 [Another](figures/a-spinner-that-moves.patch) has a spinner that leaves a shared core. All checks were model-run.
@@ -70,6 +70,22 @@ A second of `perf record` showed who had the core whenever a thread had waited f
 Some of those waits are the working thread's, which has given way. The rest is four nodes and their load on one machine, whose kernel puts two of them on one core. Between all long events the p99 is 2.0 ms, and 1.3 with integers.
 
 The first second is the worst, at 5 to 9 ms. The first 16,384 keys are hashed, imaged and packed within 12 ms, and the heap grows.
+
+## At full size
+
+These are single runs of `rowlock bench scattered` on 32 quiet cores, in ms. The host stole 0.15 to 0.18 cores in the first two, and under 0.04 in the others.
+
+| | p50 | p99 | calm | the worst second's |
+| --- | --- | --- | --- | --- |
+| 16 bytes, before these changes | 0.51 | 4.8 | | 8.9 |
+| 16 bytes | 0.37 | 2.8 | 1.05 | 11.6 |
+| integers | 0.31 | 1.6 | 1.07 | 4.7 |
+| 16 bytes, with `--server-cores 0-3/4-7/8-11/12-15 --generator-cores 16-31` | 0.24 | 1.16 | 0.55 | 2.6 |
+| 16 bytes, with a spinner that leaves a core which it has lost for 0.25 ms | 0.32 | 2.2 | | 5.1 |
+
+So over half of what is left comes from nodes that share cores. The last row may be a gain, or only a quieter host. It is the next thing to measure.
+
+In three alternating runs of 4 s, `night` had a p99 of 0.99 to 1.10 ms before, and now 1.09, 1.13 and, with stolen cores, 1.63. Its nodes have 13 MiB more RSS in all. `uniform` did 221,000 to 237,000 a second, and now 226,000, 242,000 and, with stolen cores, 206,000.
 
 ## Steps
 
