@@ -215,16 +215,13 @@ func (r *relay) passRequests(c *relayClient, frame []byte) (err error) {
 			break
 		}
 	}
-	isFull, unsent := c.parkedBytes > mostParkedBytes, c.conn.Unsent()
-	leavesNow := isFull
-	for _, p := range c.passages {
-		leavesNow, unsent = leavesNow || p.uplink.conn.Queued() > congestedBytes, max(unsent, p.uplink.conn.Unsent())
-	}
+	isFull := c.parkedBytes > mostParkedBytes
+	leavesNow := isFull || slices.ContainsFunc(c.passages, func(p *passage) bool { return p.uplink.conn.Queued() > congestedBytes })
 	r.mu.Unlock()
 	if leavesNow {
 		r.flush()
 	}
-	if c.server.unwritten.write(); err == nil && (isFull || unsent > congestedBytes) {
+	if c.server.unwritten.write(); err == nil && (isFull || c.conn.Unsent() > congestedBytes) {
 		return errCongested
 	}
 	return err
@@ -235,11 +232,8 @@ func (r *relay) awaitRoom(c *relayClient) {
 	c.caller.AwaitSent()
 	for {
 		r.mu.Lock()
-		passages, isFull := slices.Clone(c.passages), c.parkedBytes > mostParkedBytes
+		isFull := c.parkedBytes > mostParkedBytes
 		r.mu.Unlock()
-		for _, p := range passages {
-			p.uplink.conn.AwaitSent()
-		}
 		if !isFull {
 			return
 		}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -128,6 +129,41 @@ func TestAnOwnerThatStandsStillHoldsUpNoLinkToAnother(t *testing.T) {
 	well.write(&wire.Relayed{Link: passed.Link, Message: []byte("reply")}, &wire.Relayed{Handled: 1})
 	if got := c.read(); string(passed.Message) != "request" || got.Link != 2 || string(got.Message) != "reply" {
 		t.Errorf("the owner got %v, and the client %v", passed, got)
+	}
+}
+
+// A settlement's frames have filled the trunk to an owner that stands still. Another client has only renewed its lease there.
+func TestAFullTrunkHoldsUpNoBystandersLinkToAnotherOwner(t *testing.T) {
+	r := newRig(t)
+	stalled, well := r.idleOwner(1), r.idleOwner(2)
+	settlement, bystander := r.openLinks(1), r.openLinks(1, 2)
+	unsent := func() int {
+		r.server.relay.mu.Lock()
+		defer r.server.relay.mu.Unlock()
+		return r.server.relay.uplinks[0].conn.Unsent()
+	}
+	frames := 0
+	for ; unsent() <= congestedBytes; frames++ {
+		time.Sleep(time.Millisecond)
+		settlement.write(&wire.Relayed{Link: 1, Message: make([]byte, wire.MaxRequest)})
+	}
+	const turns = 3
+	for turn := range byte(turns) {
+		bystander.write(&wire.Relayed{Link: 1, Message: []byte{turn}}, &wire.Relayed{Link: 2, Message: []byte("request")})
+		stalled.write(&wire.Relayed{Link: math.MaxUint64}) // or the relay would give up the trunk
+		if got := well.read(); string(got.Message) != "request" {
+			t.Fatalf("the owner that is well got %v", got)
+		}
+	}
+	for renewals := byte(0); frames > 0 || renewals < turns; stalled.write(&wire.Relayed{Handled: 1}) {
+		switch got := stalled.read().Message; {
+		case len(got) == wire.MaxRequest:
+			frames--
+		case slices.Equal(got, []byte{renewals}):
+			renewals++
+		default:
+			t.Fatalf("the owner runs again, and gets %v in place of renewal %d", got, renewals)
+		}
 	}
 }
 

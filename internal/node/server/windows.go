@@ -9,7 +9,8 @@ const (
 	// callerWindow is how many of one caller's requests a trunk carries at once, since every other caller's renewal waits for them all.
 	// With batches LongestBatch apart, that is 250,000 a second.
 	callerWindow = 1024
-	// Further requests are parked, so that a slow owner holds up no link to another. A client with more than this is not read from.
+	// Further requests are parked, as are those for a trunk that is full. So a slow owner holds up no link to another,
+	// unless that link's own client has parked more than this. It is then not read from.
 	mostParkedBytes = 16 << 10
 	bytesToPark     = 64 // beside the request itself
 )
@@ -23,7 +24,12 @@ type windows struct {
 type window struct {
 	caller   string
 	requests int
-	parked   []parked // oldest first; empty unless the window is full
+	parked   []parked // oldest first; empty unless requests is above 0
+}
+
+// hasRoom lets one request into a trunk that is full, since only the news that it was handled passes those that are parked.
+func (w *window) hasRoom(u *uplink) bool {
+	return w.requests == 0 || w.requests < callerWindow && u.conn.Unsent() <= congestedBytes
 }
 
 type parked struct {
@@ -39,7 +45,7 @@ func (ws *windows) admit(p *passage, request []byte) bool {
 		w = &window{caller: caller}
 		ws.byCaller[caller] = w
 	}
-	if w.requests == callerWindow {
+	if len(w.parked) > 0 || !w.hasRoom(p.uplink) {
 		w.parked = append(w.parked, parked{p, bytes.Clone(request)})
 		p.client.parkedBytes += len(request) + bytesToPark
 		return false
@@ -52,13 +58,15 @@ func (ws *windows) admit(p *passage, request []byte) bool {
 func (ws *windows) noteHandled(requests uint64, pass func(*passage, []byte)) {
 	for ; requests > 0 && len(ws.inOrder) > 0; requests-- {
 		w := ws.inOrder[0]
-		if ws.inOrder = ws.inOrder[1:]; len(w.parked) > 0 {
+		ws.inOrder = ws.inOrder[1:]
+		for w.requests--; len(w.parked) > 0 && w.hasRoom(w.parked[0].passage.uplink); w.requests++ {
 			next := w.parked[0]
 			w.parked[0] = parked{}
 			w.parked, ws.inOrder = w.parked[1:], append(ws.inOrder, w)
 			next.leave()
 			pass(next.passage, next.request)
-		} else if w.requests--; w.requests == 0 {
+		}
+		if w.requests == 0 {
 			delete(ws.byCaller, w.caller)
 		}
 	}
