@@ -23,8 +23,10 @@ type slot struct {
 
 const crowded = -1 // as a slot's nth
 
+// hashOf does not use Key.Hash, which is the same for key 0 and for key 9 followed by zeros.
 func hashOf(table keyspace.Table, key keyspace.Key) uint64 {
-	return keyspace.Mix(key.Hash() + uint64(table))
+	const seed = 0x243f6a8885a308d3 // any that is not the head of a likely key
+	return keyspace.Mix(keyspace.Mix(key.Fold(seed)) + uint64(table))
 }
 
 // warm reads the slots that are about to be used. Side by side, their cache misses overlap.
