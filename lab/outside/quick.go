@@ -3,10 +3,13 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // This file has the settings of the cluster's lease, and the faults that are aimed at the quick one.
@@ -69,5 +72,38 @@ func (t *Txn) maySuspect(end int64) bool {
 	if i := slices.IndexFunc(t.calls, func(c *Call) bool { return c.T1 >= end }); i >= 0 {
 		suspected = min(end, t.calls[i].T0)
 	}
-	return quick && !t.mirroredBy(suspected)
+	return quick && !t.mirroredBy(suspected) && t.mayHaveLostAnOwner(end)
+}
+
+// An epoch is one of a shard, as the fences of whole tables show it. It lasted at least from firstGranted until lastAsked.
+type epoch struct{ firstGranted, lastAsked int64 }
+
+// epochs has those of each shard by their numbers.
+var epochs = sync.OnceValue(func() []map[int64]epoch {
+	all := make([]map[int64]epoch, shards)
+	for shard := range all {
+		all[shard] = map[int64]epoch{}
+	}
+	for _, t := range txns {
+		for _, c := range t.calls {
+			if c.Err == "" && c.Op == "lock" && c.Reqs[0].Table < sharded {
+				of, number := all[c.Reqs[0].Table%shards], c.Grants[0].Fence>>43
+				of[number] = epoch{min(cmp.Or(of[number].firstGranted, never), c.T1), max(of[number].lastAsked, c.T0)}
+			}
+		}
+	}
+	return all
+})
+
+// mayHaveLostAnOwner is false if the fences show that each shard of t kept its epoch from when t began until end. Nobody was suspected then.
+func (t *Txn) mayHaveLostAnOwner(end int64) bool {
+	for shard, all := range epochs() {
+		isHere := func(q Req) bool { return q.Table >= sharded || q.Table%shards == shard }
+		uses := slices.ContainsFunc(t.calls, func(c *Call) bool { return slices.ContainsFunc(c.Reqs, isHere) })
+		lasted := func(e epoch) bool { return e.firstGranted < t.began && e.lastAsked > end }
+		if (uses || t.Attached) && !slices.ContainsFunc(slices.Collect(maps.Values(all)), lasted) {
+			return true
+		}
+	}
+	return false
 }
