@@ -190,6 +190,7 @@ These entries were written for the present core.
 | [recovery-checked-from-outside](recovery-checked-from-outside.md) | the same for prepared locks through power cuts, with a checker that is now kept: it found a needless yield |
 | [changed-tests-reviewed](changed-tests-reviewed.md) | which of the changed tests and checkers are as strict as before, and which are looser than the contract |
 | [logs-and-leases-read-again](logs-and-leases-read-again.md) | a second reading of the quick lease, the log of prepared locks, shared transactions, phases, and the tests that changed with them |
+| [spares-relays-and-ranges-read-again](spares-relays-and-ranges-read-again.md) | a second reading of spare disks, one connection to a relay, sharded ranges, the plain contract, and the tests and checkers that changed with them |
 | [checking-the-ported-tests](checking-the-ported-tests.md) | the tests that went with the second core, and a first count of its open bugs |
 | [the-bugs-that-were-open](the-bugs-that-were-open.md) | each of the 73 bugs that were open at ae9974d2: fixed, ended by a changed rule, or open |
 | [the-contract-audited](the-contract-audited.md) | which changed rules were approved, and which are open bugs |

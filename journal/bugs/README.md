@@ -373,6 +373,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A full trunk held up a relay's links to other owners](a-full-trunk-held-up-links-to-other-owners.md) |
 |  | [Ten thousand prepared payments a second overload three nodes](many-prepared-payments-overload-their-owners.md) |
 |  | [An old folder is believed once the other disk has been left out](an-old-folder-is-believed-beside-a-slow-disk.md) |
 |  | [A prepared transaction's call never returned over a very slow route](a-far-prepared-call-never-returned.md) |
