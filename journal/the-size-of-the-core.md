@@ -29,7 +29,12 @@ a branch grew by 24 bytes, which changed 125 seeds until 82d8dbe3 took it back, 
 With the old charges put back, those two steps were equal too.
 
 **Speed.** The lock table's benchmarks of short calls and hand-overs allocate as often as before, and their times differ by no more than this machine's noise.
-`uniform` and `hot` have not been timed for these commits alone.
+On a quiet machine of 32 cores, 64d1af0a was timed against itself with these commits reverted, alternately. Four nodes had a core each, and a run lasted 3 s. Nothing changed beyond the spread.
+
+| thousands a second | without these commits | with them |
+| --- | --- | --- |
+| `bench uniform --callers 4096` | 596, 618, 648 | 632, 618, 649 |
+| `bench hot --callers 128` | 25.4, 25.1, 24.2 | 23.9, 26.0, 26.0 |
 
 ## What nothing reaches
 
