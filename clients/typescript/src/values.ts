@@ -27,6 +27,8 @@ export interface Grant {
   ranges: (Range & { mode: Mode })[];
   /** What it retains in the table: one for a key, and two for a range. */
   entries: number;
+  /** The budget that applied to this call. An adaptive one is 16,000,000, or 10,000 where it has fallen. It can be 0 for a call of no keys. */
+  budget: number;
   waitedMs: number;
   /** A limit has made `lockAvailable` leave out keys that were free. */
   truncated: boolean;
@@ -94,7 +96,8 @@ export function grantFrom(grant: Message, keys: number): Grant {
   const fence = BigInt(grant.fence);
   const fences = grant.fences.length > 0 ? grant.fences.map(BigInt) : Array(keys).fill(fence);
   const ranges = grant.ranges.map((range: Message, i: number) => ({ ...rangeFrom(range), mode: grant.rangeModes[i] }));
-  return { fence, fences, cluster: grant.cluster, ranges, entries: grant.entries, waitedMs: grant.waitedMs, truncated: grant.truncated };
+  const { cluster, entries, waitedMs, truncated } = grant;
+  return { fence, fences, cluster, ranges, entries, budget: Number(grant.budget), waitedMs, truncated };
 }
 
 const tableFrom = (table: string, sharded: boolean): Table => (sharded ? { sharded: BigInt(table) } : BigInt(table));

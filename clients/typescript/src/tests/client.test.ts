@@ -76,8 +76,8 @@ test('lockAvailable says when the budget has cut it short', async () => {
   const table = newTable(), holder = await client.begin(), txn = await client.begin();
   await holder.lock(table, 'EXCLUSIVE', [1]);
   assert.equal((await txn.lockAvailable(table, 'EXCLUSIVE', 2, [0, 1])).truncated, false);
-  const { keys, truncated } = await txn.lockAvailable(table, 'EXCLUSIVE', Infinity, [0, 1, 2, 3, 4, 5]); // the budget is 3
-  assert.deepEqual([keys, truncated], [[0n, 2n, 3n], true]);
+  const { keys, truncated, budget } = await txn.lockAvailable(table, 'EXCLUSIVE', Infinity, [0, 1, 2, 3, 4, 5]);
+  assert.deepEqual([keys, truncated, budget], [[0n, 2n, 3n], true, 3]);
   await Promise.all([holder.release(), txn.release()]);
 });
 
