@@ -8,6 +8,9 @@ import (
 
 	"rowlock"
 	"rowlock/internal/core/keyspace"
+	"rowlock/lab/local"
+	"rowlock/lab/local/localtest"
+	"rowlock/lab/suite"
 )
 
 func rangeOfInts(lo, hi int64) rowlock.Range {
@@ -210,4 +213,23 @@ func BenchmarkRange(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestRangesOfAShardedTableLeaveMemoryForOtherTables(t *testing.T) {
+	suite.KnownIssue(t)
+	t.Parallel()
+	c := dial(t, localtest.Start(t, local.Config{Nodes: 1, Adaptive: true, LockMemory: 16 << 20}))
+	lockElsewhere := func() {
+		txn := c.Begin()
+		tryLock(t, txn, 1, rowlock.Exclusive, nil, sequence(0, 9000)...)
+		release(t, txn)
+	}
+	lockElsewhere()
+	scan := c.Begin()
+	var err error
+	for lo := int64(0); err == nil; lo += 10 {
+		_, err = scan.LockRange(soon(t), rowlock.Sharded(1), rowlock.Shared, rowlock.Int(lo), rowlock.Int(lo+5))
+	}
+	wantErr(t, err, rowlock.ErrLimit)
+	lockElsewhere()
 }

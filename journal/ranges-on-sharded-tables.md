@@ -72,7 +72,7 @@ The last row is near the quarter, since a call is packed only after the next one
 | the same through the public API | 14 (13 to 15) | not measured |
 
 The last two rows are from before 1273026c. In one of the last row's runs the settlement fell 2% short of its rows in the time, and 54 transactions failed.
-A likely cause is that each call of the settlement keeps every owner and every standby busy at once, and that a bystander of 15 keys waits for the slowest owner. That was not traced.
+A likely cause is that each call of the settlement keeps every owner and every standby busy at once, and that a bystander of 15 keys waits for the slowest owner. [A later check](ranges-and-the-default-checked-from-outside.md#bystanders-of-a-sharded-settlement) found that much of the cost comes with the number of shards.
 
 ## Eight owners against one
 

@@ -25,6 +25,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Some cycles escape the rule for silent clients](some-cycles-escape-the-rule-for-silent-clients.md) |
 |  | [A hung database drains the ledger's other pools](a-hung-database-drains-the-ledgers-other-pools.md) |
 |  | [A node with thousands of shards can take longer to stop than it is given](a-stop-with-thousands-of-shards-outlasts-its-timeout.md) |
+|  | [Ranges of a sharded table can fill every node](ranges-of-a-sharded-table-can-fill-every-node.md) |
 |  | [A standby can pass its lock memory for prepared locks](a-standby-can-pass-its-lock-memory.md) |
 |  | [Many victims behind a silent standby overflow the record](many-victims-overflow-the-record.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |

@@ -47,4 +47,4 @@ An `Attach` that is cut short by `Close` may say `ErrAborted` of a whole transac
 **In CI just after 432fcf41, under the race detector and beside a sweep on 24 cores.** `TestASilentClientLosesJustTheLocksThatAHolderWaitsFor` failed again, and so did `TestACycleThatATimeoutHasOpenedHasNoVictim`. Both are unchanged.
 
 **In a model-run `chaos audit --api --crowds` of 337d7d4d, on a busy machine.** A call of the public API got `ErrLimit` in a sharded table whose limit was 8. Its transaction had named 7 distinct keys there, 8 with a repeat, and no range. Three of its calls were out at once, and a killed node had come back a second before.
-The history does not keep the error's text, so it may have been for memory. Eleven more runs, which did log that text, did not repeat it.
+The history does not keep the error's text, so it may have been for memory. Eleven more runs, which did log that text, did not repeat it. Nor did [250,000 such calls](../ranges-and-the-default-checked-from-outside.md) of the Go client and of shared transactions, through twelve faults.
