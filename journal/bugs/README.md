@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [A large call to a stalled owner holds up its client's links to other owners](a-large-call-to-a-stalled-owner-holds-up-its-clients-other-links.md)
 |  | [Some sick nodes keep their shards, and some healthy ones lose them](some-sick-nodes-are-misjudged.md) |
 |  | [A call yields for its own part](a-call-yields-for-its-own-part.md) |
 |  | [Workers that back off can keep a surge going](workers-that-back-off-keep-a-surge-going.md) |
