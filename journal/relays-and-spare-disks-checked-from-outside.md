@@ -55,3 +55,8 @@ All that held in the 47 cuts that could be judged. Two of them began with the fo
 Four more cuts were spoilt by the checker's own mistakes, and those cases were run again. It had called `Recover` with a client's certificate, given that only 25 s, and named a dead node in place of `ADDR`.
 
 The manual said that a cluster of three with too few folders needs a forced recovery, which gives up prepared locks. It did not say that an empty node at the lost one's address avoids that. Now it does.
+
+## A refusal that was cut short
+
+`TestBadFramesCloseOnlyTheirOwnLink` failed in 12 runs of 1,000, with an EOF in place of the reason. A closing link can be flushed by two goroutines, and the second closed it while the first was writing.
+It now waits for that write, and the test passed 1,000 times. At 2394c0eb it had passed 500 times, and we did not trace what made the race likelier.

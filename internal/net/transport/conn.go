@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -136,6 +137,21 @@ func (c *Conn) Flush() {
 			}
 		}()
 	}
+}
+
+// FlushAndClose is for when nothing more will be queued. It waits for a Flush that is under way, which a plain Close would cut short.
+func (c *Conn) FlushAndClose() {
+	c.Flush()
+	for c.isWriting() {
+		runtime.Gosched() // writes do not block
+	}
+	c.Close()
+}
+
+func (c *Conn) isWriting() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.writing
 }
 
 // write is entered with c.mu held and leaves it free.

@@ -95,10 +95,10 @@ func (l *link) charge(bytes int64) bool {
 
 // Flush writes what is queued, and then closes a link that is closing.
 func (l *link) Flush() {
-	closing := l.closing.Load() // first, so that the reply that says why is written
-	l.conn.Flush()
-	if closing {
-		l.conn.Close()
+	if l.closing.Load() {
+		l.conn.FlushAndClose()
+	} else {
+		l.conn.Flush()
 	}
 }
 
