@@ -139,7 +139,8 @@ These entries were written for the present core.
 | [trial-of-the-data-path](trial-of-the-data-path.md) | the roofline, and a prototype that came near it |
 | [a-nodes-state](a-nodes-state.md) | one owner, with a mutex for each shard and session; credit as a window of bytes |
 | [jams](jams.md) | a client's window follows conflicts, and its room follows its rate |
-| [one-sign-of-a-surge](one-sign-of-a-surge.md) | a surge is more coming than is served, and a pile that shrinks quickly refuses nobody |
+| [one-sign-of-a-surge](one-sign-of-a-surge.md) | one sign of a surge in place of three: it lost, since stalls ended later |
+| [the-size-of-the-core](the-size-of-the-core.md) | one list, one heap and one interval tree; what had to stay, and why the core is over its limit |
 | [checking-overload](checking-overload.md) | loads that stayed broken after their cause: a narrow window, long pauses for a few callers, and a pool of workers |
 | [the-lobby](the-lobby.md) | a client works on about 1,000 calls, and a pile waits outside them |
 | [a-full-process](a-full-process.md) | refused callers let admitted ones pass, and a stall's pile is trimmed |

@@ -4,7 +4,7 @@
 - **Options.** The newest first; holders first; a small fixed window; one that follows latency; one that follows conflicts; a small fixed room; a room that follows the client's rate.
 - **Choice.** A window that follows conflicts, and a room that follows the rate. Three leaks in the window are closed, and the public API's stream has a window too.
 - **Deciding number.** At twice and three times the former peak, 97 to 193% of it commits. After 19 stalls of 20, everyone was well within 2 s.
-- **Status.** It stands, but a surge now has [one sign](one-sign-of-a-surge.md). **Callers that retry without end, and the stream, miss the goal of 90%.**
+- **Status.** It stands. **Callers that retry without end, and the stream, miss the goal of 90%.**
 
 *The code of what lost.* The first trials are in [one patch](figures/jams-by-switch.patch) to b8a2a260. Spinning callers are let in to wait in d8f01eaf, where the stream also has no lobby.
 

@@ -2,11 +2,11 @@
 
 - **Problem.** [The room](jams.md) shrank on any of three signs: many refusals, a growing pile, or a trial that had filled. Refusals both caused the small room and followed from it. So [a pile was refused while it was worked off](bugs/a-rolling-restart-at-full-load-refuses-calls.md), and [workers that back off kept a surge going](bugs/workers-that-back-off-keep-a-surge-going.md).
 - **Options.** One fixed room; the newest first; a room that each refusal cuts; one sign, with a longer or a cleverer trial.
-- **Choice.** One sign: the pile's growth plus the refusals, which is what came less what was served. In a surge each refusal takes a place from the room.
-- **Deciding number.** At half the peak after an overflow, 0 to 177 of 20,000 are refused, where 4,000 were.
-- **Status.** It stands. **The aim of a package under 428 lines is missed:** it has 515, and had 520. **So is recovery within 2 s and 90% in ten runs of ten.** Slow clients' workers who wait over a quarter of a second are still refused.
+- **Choice.** The three signs stay. One sign was built: the pile's growth plus the refusals, which is what came less what was served.
+- **Deciding number.** After a stall everyone was well within 2 s in 12 runs of 12 with three signs, and in 8 with one.
+- **Status.** The design lost, though it ended one known issue and narrowed another. So the package keeps its 520 lines, against an aim of under 428.
 
-*The code of what lost.* Each variant was a line or two of `room.go`, and is described below. The first three options were judged on paper. All runs were model-run.
+*The code of what lost.* The rule is in 9acce42a and 013f0afe. Each variant was a line or two of `room.go`, and is described below. The first three options were judged on paper. All runs were model-run.
 
 ## The rule
 
@@ -28,7 +28,7 @@ A pool that retries cannot be told from new callers while it is refused. Only le
 | --- | --- | --- |
 | for one period, unless growth falls to a third (before) | a backoff of up to 70 ms | 0.1 s of work, and one period's excess |
 | until the pile is 0.6 s of work | in theory any of up to 0.6 s of work | 0.6 s at 50,000 a second, and 1.1 to 1.5 s at 1,000 |
-| until growth no longer falls to three quarters (**kept**) | up to 250 ms, at 2,000 to 50,000 a second; any tried at 30,000 or more | as before |
+| until growth no longer falls to three quarters (**built**) | up to 250 ms, at 2,000 to 50,000 a second; any tried at 30,000 or more | as before |
 
 At 10,000 a second, backoffs of 333 and 500 ms still stay refused. Their pool is a second of work.
 
@@ -49,7 +49,7 @@ A pile that is not refused lasts longer. In the simulated world, 4 and 16 client
 | before | 2 | 1 |
 | any calm period ends a surge | not run: it failed `TestASurgeCommitsNearlyThePeakAndEndsWithItsCause` | |
 | only a pile that would go within a second does | 9 | 5 |
-| and the falling room counts all shards' calls in full (**kept**) | 7 | 5 |
+| and the falling room counts all shards' calls in full (**built**) | 7 | 5 |
 
 A surge of a second is a burst by rule 11.8, and is now served in full. The other two are sixteen clients at three times the peak, for 1.6 and 2.2 s.
 So the two aims conflict, and after a longer overload the 2 s come first: a pile that would take over a second to go is still cut by refusals.
@@ -94,3 +94,20 @@ Other workloads ran on eight threads each, in three alternate runs. `rough-night
 | `fee`, the bystanders' p99 in ms | 0.9 to 1.6 | 0.9 to 1.1 |
 | `convoy`, likewise | 1.8 to 2.4 | 1.7 to 1.9 |
 | `uniform` with 2,000 callers 2 ms away, thousands a second | 111 to 124 | 129 to 135 |
+
+## The two rules in turn
+
+Those runs could not tell the rules apart, and six at once had filled the machine. So the same script ran again, four at a time on seven threads each, with the owners on one of those. The builds differed only in the rule, and took turns three times.
+The peak was measured anew, as the higher of two ramps: 43,000 with four clients (the other gave 30,000), and 25,000 with sixteen. The host took cores in three of the six turns: in one of the old rule's, and in two of the new one's.
+
+| of 12 runs, six with each number of clients | three signs | one sign |
+| --- | --- | --- |
+| well within 2 s of the stall | 12, in 1 to 1.5 s | 8; the rest took 2.5 to 4 s |
+| the other clients failed nothing, and stayed under 150 ms | 11 | 7 |
+| twice the peak, % | 84 to 119, and 90 or more in 9 | 74 to 105, and 90 or more in 6 |
+| three times | 72 to 115, and 90 or more in 5 | 72 to 96, and 90 or more in 2 |
+| well within 2 s of a surge | 24 of 24 | 24 of 24 |
+| all of those | 5 | 2 |
+
+The stolen cores favour the old rule. But the new one also had a stall of 3 s in its calm turn, the simulated surges lean the same way, and nothing here shows it to be better. So it was taken out.
+**With either rule, 90% at three times the peak is missed.** In the old rule's two calm turns that was 85 to 92% with four clients, and 95 to 115% with sixteen.

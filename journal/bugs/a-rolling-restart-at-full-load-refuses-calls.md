@@ -1,6 +1,6 @@
 # A rolling restart at full load gets calls refused where CPU is short
 
-Ids: none (found later). State: fixed.
+Ids: none (found later). State: fixed on 12 cores, and open on eight.
 
 **Found by** `rowlock-lab chaos rolling`, with its defaults: eight nodes, 40,000 transactions a second and a settlement, all on one machine.
 
@@ -22,9 +22,9 @@ So eight cores leave that load little room, which is [the open case of a full ma
 
 **Cost.** None yet.
 
-**Test.** `TestNobodyIsRefusedWhileThePileOfASurgeIsWorkedOff` in `internal/core/admission/admission_test.go` counts the refusals that follow a full pile. The drill itself could take all the memory of the machine that runs the tests. `TestRollingRestartAbortsNothing` in `lab/chaos/drill_test.go` passes with four nodes and a lower rate.
+**Test.** `TestNobodyIsRefusedWhileThePileOfASurgeIsWorkedOff` in `internal/core/admission/admission_test.go` is marked as expected to fail. It counts the refusals that follow a full pile. The drill itself could take all the memory of the machine that runs the tests. `TestRollingRestartAbortsNothing` in `lab/chaos/drill_test.go` passes with four nodes and a lower rate.
 
-**Later.** The room [no longer has timers](a-clients-refusals-outlasted-their-cause.md), and [a refused transaction takes no turn](a-refused-transactions-err-took-a-turn.md). Neither made the drill pass on a busy host. These are all the unchanged runs on eight cores since, in order of their code.
+**Still open.** The room [no longer has timers](a-clients-refusals-outlasted-their-cause.md), and [a refused transaction takes no turn](a-refused-transactions-err-took-a-turn.md). Neither made the drill pass on a busy host. These are all the unchanged runs on eight cores since, in order of their code.
 
 | code | passed | cores that the host stole |
 | --- | --- | --- |
@@ -40,6 +40,3 @@ Six more runs were made soon after 8b3523fc, while the host stole 0.10 to 0.18 c
 One was stopped at 4 GB after 30 s, so a quiet host is not enough. One was stopped after 70 s at 1.2 GB, and may only have been checking its history.
 
 **Since then** [the pile is at most 10,000 calls, or 0.6 s of work](../jams.md), so the refusals that follow it are over that much sooner. The drill then [passed 17 runs of 18](../the-others-worst-second.md#the-rolling-restart).
-
-**Now** [a pile that shrinks refuses nobody](../one-sign-of-a-surge.md), so the refusals end with a shortfall of up to a second. After a longer one they go on only until the pile would go by itself within a second. While the cores cannot carry the load, rule 11.8 still refuses what overflows the room, and the drill can fail by that. It was not run again.
-The test used to offer 200 calls to a full room before one had been served, which no rule could admit. It now serves one step first, and the earlier rule still fails it, with 4,000 refusals.

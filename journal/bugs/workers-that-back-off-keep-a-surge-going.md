@@ -1,6 +1,6 @@
 # Workers that back off can keep a surge going
 
-Ids: none (found later). State: fixed for backoffs of up to 0.25 s, and otherwise open.
+Ids: none (found later). State: open.
 
 **Found by** [a model-run check of overload](../checking-overload.md).
 
@@ -12,6 +12,4 @@ Then 27,000 to 47,000 calls a second were refused for the ten seconds that we wa
 
 A longer trial would tell the two apart, since a pool stops growing. But it would leave a real surge with a larger pile. That was not built.
 
-**Fix,** in part. [The trial now goes on while the pile's growth slows](../one-sign-of-a-surge.md). That leaves workers who wait for 0.3 s or more, and are more than their client serves in that time and 0.1 s. The client still commits all that it can.
-
-**Test.** `TestASurgeEndsForWorkersThatBackOff`, and for what is left `TestASurgeEndsForASlowClientsWorkersThatBackOffForLong`, in `internal/core/admission/admission_test.go`.
+**Test.** `TestASurgeEndsForWorkersThatBackOff` in `internal/core/admission/admission_test.go`.
