@@ -10,7 +10,6 @@ import (
 	"rowlock/internal/core/keyspace"
 	"rowlock/lab/local"
 	"rowlock/lab/local/localtest"
-	"rowlock/lab/suite"
 )
 
 func rangeOfInts(lo, hi int64) rowlock.Range {
@@ -216,7 +215,6 @@ func BenchmarkRange(b *testing.B) {
 }
 
 func TestRangesOfAShardedTableLeaveMemoryForOtherTables(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	c := dial(t, localtest.Start(t, local.Config{Nodes: 1, Adaptive: true, LockMemory: 16 << 20}))
 	lockElsewhere := func() {

@@ -26,7 +26,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [Some cycles escape the rule for silent clients](some-cycles-escape-the-rule-for-silent-clients.md) |
 |  | [A hung database drains the ledger's other pools](a-hung-database-drains-the-ledgers-other-pools.md) |
 |  | [A node with thousands of shards can take longer to stop than it is given](a-stop-with-thousands-of-shards-outlasts-its-timeout.md) |
-|  | [Ranges of a sharded table can fill every node](ranges-of-a-sharded-table-can-fill-every-node.md) |
 |  | [A standby can pass its lock memory for prepared locks](a-standby-can-pass-its-lock-memory.md) |
 |  | [Many victims behind a silent standby overflow the record](many-victims-overflow-the-record.md) |
 |  | [Sightings on real processes that have no known cause](sightings-that-have-no-cause.md) |
@@ -104,6 +103,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Ranges of a sharded table can fill every node](ranges-of-a-sharded-table-can-fill-every-node.md) |
 |  | [Many TLS clients in a process that lacked CPU redialled without end](tls-clients-that-lack-cpu-redial-without-end.md) |
 |  | [A flash sale stopped the whole ledger](a-flash-sale-stopped-everyone.md) |
 |  | [Attaches that were repeated overtook one another for ever](attaches-overtook-one-another-for-ever.md) |

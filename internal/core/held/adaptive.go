@@ -239,7 +239,9 @@ func (t *tally) uncoarsenable(table keyspace.Table) int {
 // passesQuarter reports whether p, which adds so many bytes, grows a large holding that cannot be coarsened beyond what all such may have.
 func (s *Store) passesQuarter(h *Holding, a *Ask, p *Plan, least int, bytes int64) bool {
 	had, has := h.tally.uncoarsenable(h.Table.ID), p.tally.uncoarsenable(h.Table.ID)
-	if least == 0 || has <= had || max(has, a.Total) <= least {
+	// A sharded table's range counts as two entries, but takes memory in every shard. So far fewer ranges than keys are large.
+	isLarge := max(has, a.Total) > least || h.Table.ID.IsSharded() && sum(&p.tally.ranges) > ShortEntries
+	if least == 0 || has <= had || !isLarge {
 		return false
 	}
 	bytes += h.bytesOf(had) - h.uncoarsenable // it may not have counted so far
