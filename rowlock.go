@@ -20,8 +20,8 @@
 // range in that mode that covers them, gaps included. So it can lock any number of rows in bounded memory, and keys outside
 // the range stay free. Keys in the sharing modes are never widened; past the exact limit they fail with [ErrLimit].
 //
-// A new cluster's budget is adaptive: up to 16 million keys stay exact, so a scattered settlement blocks only its own rows.
-// That falls to 10,000 for consecutive integers, when lock memory runs short, and for one call of over 500,000 keys. [TableSettings] can fix it.
+// The budget is 10,000 by default. Under an adaptive one (see [TableSettings]) up to 16 million keys stay exact, so a scattered settlement blocks only its own rows.
+// That falls to 10,000 for consecutive integers, when lock memory runs short, and for one call of over 500,000 keys.
 //
 // # Deadlocks
 //

@@ -4,7 +4,7 @@
 - **Options.** Keep the trial as a benchmark, port another database's lock service to rowlock, or keep a small engine as an example and an end-to-end test.
 - **Choice.** The example, `examples/sql`. The library gains only what no engine can write for itself: longer keys, `SetTable`, `SetLockTimeout` and `AwaitTurn`.
 - **Deciding number.** Beside an UPDATE of a million even ids, transfers between odd ones stopped for 30 s. With a large budget they kept their rate.
-- **Status.** It stands. The example set that budget itself, until it became the default.
+- **Status.** It stands. The example sets that budget itself, until the default is as large.
 
 *The code of what lost.* The trial has no commit. The example was written anew from it.
 

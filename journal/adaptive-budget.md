@@ -2,9 +2,9 @@
 
 - **Problem.** At a budget of 10,000, a settlement through a secondary index was coarsened into nearly a table lock. A fixed budget of 16M cures that, but twenty such settlements then fill a node and get `ErrLimit`.
 - **Options.** Keep 10,000; a fixed 16M; 16M that falls to 10,000 for a run of integers and when memory is short.
-- **Choice.** The last, as the default of new clusters. Earlier clusters and their backups keep what they had.
+- **Choice.** The last, for a table or a cluster that asks. It is to be the default of new clusters once it meets the goals for bystanders and for steps.
 - **Deciding number.** Beside 8M and 3M scattered rows, bystanders' p99 is 4.1 ms. With 10,000 they wait for the settlement to end.
-- **Status.** It stands. It was to wait for its goals for bystanders and for steps, and [misses both](bystanders-of-a-scattered-settlement.md). It became the default all the same, since the same bystanders wait for seconds under 10,000.
+- **Status.** It stands, and is off by default. That p99 is 1.5 to 4.6 times the calm one, against a goal of 2, and some steps take over 5 ms. `adaptiveByDefault` in `internal/cluster/record` turns it on.
 
 *The code of what lost.* Both other options are `--budget`. The attempts on bystanders' p99 are [a patch](figures/bystanders-beside-packing.patch).
 This builds on [packed holdings](packed-holdings.md). All checks here were model-run.

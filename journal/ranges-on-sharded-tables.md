@@ -44,7 +44,7 @@ So each shard names its ranges' calls at the `Attach`, and the heir shows those 
 
 ## Settlements
 
-A new cluster stores `adaptive_sharded`. What keeps the adaptive budget from being every table's default is its cost to bystanders. In a sharded table the alternative is `ErrLimit`, so nothing that worked gets slower. That field went again when the budget became every table's default.
+A new cluster stores `adaptive_sharded`. What keeps the adaptive budget from being every table's default is its cost to bystanders. In a sharded table the alternative is `ErrLimit`, so nothing that worked gets slower.
 
 The worst gap was memory. A holding was packed from 16,384 keys on, but that is in each of 64 shards. A million keys in calls of 10 stayed records, and took 318 MiB at each of two nodes, of a quarter that is 512.
 Sharded holdings now pack from 1,024 on, and the same takes **19 MiB**.

@@ -62,11 +62,11 @@ type Config struct {
 type Founding struct {
 	// Shards cannot change later. The default is 64.
 	Shards int
-	// Budget is a fixed number of keys that a transaction keeps exact in one table. The default is an adaptive budget.
+	// Budget is how many keys a transaction keeps exact in one table. The default is 10,000.
 	Budget int
 	// ExactLimit caps the keys that cannot be coarsened. The default is the budget.
 	ExactLimit int
-	// Adaptive insists on that default, which keeps scattered keys exact while there is memory. It is ignored if Budget is set.
+	// Adaptive gives it an adaptive budget, which keeps scattered keys exact while there is memory. It is ignored if Budget is set.
 	Adaptive bool
 }
 

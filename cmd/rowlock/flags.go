@@ -19,8 +19,9 @@ const defaultAddr = node.DefaultAddr
 func clusterFlags(cmd *cobra.Command, shards, budget, exactLimit *int, adaptive *bool) {
 	f := cmd.Flags()
 	f.IntVar(shards, "shards", 0, fmt.Sprintf("a new cluster's number of shards (default %d)", keyspace.DefaultShards))
-	f.IntVar(budget, "budget", 0, "a new cluster's fixed budget: the keys that a transaction keeps exact in one table (default: an adaptive budget)")
-	f.BoolVar(adaptive, "adaptive", false, "insist on an adaptive budget, which keeps scattered keys exact while there is memory; a new cluster has one unless --budget is given")
+	f.IntVar(budget, "budget", 0, fmt.Sprintf("a new cluster's fixed budget: the keys that a transaction keeps exact in one table (default %d)", keyspace.LeastBudget))
+	// It is off by default: record.Settings says what it gains and costs, and when to use it (journal/adaptive-budget.md).
+	f.BoolVar(adaptive, "adaptive", false, "give a new cluster an adaptive budget, which keeps scattered keys exact while there is memory")
 	cmd.MarkFlagsMutuallyExclusive("budget", "adaptive")
 	f.IntVar(exactLimit, "exact-limit", 0, "a new cluster's cap on keys that cannot be coarsened (default: the budget)")
 }

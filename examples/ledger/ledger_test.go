@@ -37,7 +37,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
-var rows = flag.Int64("rows", 45_000, "how many accounts each settlement updates; the default is over 10,000 on each database")
+var rows = flag.Int64("rows", 45_000, "how many accounts each settlement updates; the default passes the budget on each database")
 
 func audited(t *testing.T, without string, faults ...string) report {
 	return auditedFrom(t, defaults, without, faults...)

@@ -105,7 +105,7 @@ func TestInitUsesABackupInAnyNode(t *testing.T) {
 		c.awaitAnswers(c.Seeds()...)
 		named := strings.Join(c.Seeds()[:3], " ")
 		localtest.WantMistake(t, "init --shards 128 "+named, "the backup that was restored has 3")
-		localtest.WantMistake(t, "init --budget 77 "+named, "the backup that was restored has an adaptive budget")
+		localtest.WantMistake(t, "init --budget 77 "+named, "the backup that was restored has 10000")
 		c.command(strings.Fields("init " + named)...)
 		if s := c.status(); len(s.Nodes) != 4 {
 			t.Errorf("the status is %+v", s)

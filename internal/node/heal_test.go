@@ -343,7 +343,7 @@ func (c cluster) awaitBudget(table string, budget int) {
 func TestANodeThatTurnsUpLateOverwritesNoSettingThatWasMadeMeanwhile(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	c := start(t, local.Config{Nodes: 2, Shards: 1, Budget: keyspace.LeastBudget, Args: scratch(1)})
+	c := start(t, local.Config{Nodes: 2, Shards: 1, Args: scratch(1)})
 	for table := range 5 {
 		c.setBudget(itoa(1+table), 10)
 	}

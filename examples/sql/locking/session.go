@@ -40,9 +40,10 @@ type Session struct {
 	failed *rowlock.Txn // its latest attempt, if the client was told to repeat that
 }
 
-// Declare tells rowlock the name of a new index whose keys will be locked, for errors and for operators.
+// Declare tells rowlock of a new index whose keys will be locked. The keys of a statement are scattered in all indexes but one,
+// so they must stay exact: a range that covered them would lock nearly the whole index.
 func (s *Session) Declare(ctx context.Context, index uint32, name string) error {
-	return s.Client.SetTable(ctx, rowlock.Table(index), rowlock.TableSettings{Name: name})
+	return s.Client.SetTable(ctx, rowlock.Table(index), rowlock.TableSettings{Name: name, Adaptive: true})
 }
 
 // Forget undoes Declare, since only so many tables can have settings.

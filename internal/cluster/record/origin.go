@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 )
 
@@ -36,9 +35,6 @@ func Found(name string, coordinators []Node, shards int, defaults Settings, from
 		return empty.First(name, coordinators), err
 	}
 	saved := from.Tables.Of(Default)
-	if defaults.Budget != 0 && saved.Adaptive {
-		return Checkpoint{}, errors.New("--budget is given, but the backup that was restored has an adaptive budget: leave that flag out")
-	}
 	for _, flag := range []struct {
 		name         string
 		given, saved int

@@ -45,17 +45,18 @@ func TestWhichBudgetsAreAdaptive(t *testing.T) {
 		return b.Tables[Default]
 	}
 	asks := Settings{Adaptive: true}
+	if got := (Settings{}).Over(founded(Settings{})); got.Adaptive != adaptiveByDefault {
+		t.Errorf("a new cluster has %+v", got)
+	}
 	for name, c := range map[string]struct{ cluster, own, want Settings }{
-		"a new cluster":               {founded(Settings{}), Settings{}, Settings{Adaptive: true, Budget: most, ExactLimit: most}},
-		"a new cluster with a budget": {founded(Settings{Budget: least}), Settings{}, Settings{Budget: least, ExactLimit: least}},
-		"a new cluster that asks":     {founded(asks), Settings{}, Settings{Adaptive: true, Budget: most, ExactLimit: most}},
-		"an earlier release's":        {Settings{}, Settings{}, Settings{Budget: least, ExactLimit: least}},
-		"the cluster has a budget":    {founded(Settings{Adaptive: true, Budget: 50}), Settings{}, Settings{Budget: 50, ExactLimit: 50}},
-		"the table has a budget":      {founded(asks), Settings{Budget: most}, Settings{Budget: most, ExactLimit: most}},
-		"the table asks":              {Settings{Budget: 50}, Settings{Adaptive: true}, Settings{Adaptive: true, Budget: most, ExactLimit: most}},
-		"a limit bounds the budget":   {founded(Settings{Adaptive: true, ExactLimit: 50_000}), Settings{}, Settings{Adaptive: true, Budget: 50_000, ExactLimit: 50_000}},
-		"but not below the least":     {founded(asks), Settings{ExactLimit: 5}, Settings{Adaptive: true, Budget: least, ExactLimit: least}},
-		"a higher limit":              {founded(asks), Settings{ExactLimit: 2 * most}, Settings{Adaptive: true, Budget: most, ExactLimit: 2 * most}},
+		"a new cluster that asks":   {founded(asks), Settings{}, Settings{Adaptive: true, Budget: most, ExactLimit: most}},
+		"an earlier release's":      {Settings{}, Settings{}, Settings{Budget: least, ExactLimit: least}},
+		"the cluster has a budget":  {founded(Settings{Adaptive: true, Budget: 50}), Settings{}, Settings{Budget: 50, ExactLimit: 50}},
+		"the table has a budget":    {founded(asks), Settings{Budget: most}, Settings{Budget: most, ExactLimit: most}},
+		"the table asks":            {Settings{Budget: 50}, Settings{Adaptive: true}, Settings{Adaptive: true, Budget: most, ExactLimit: most}},
+		"a limit bounds the budget": {founded(Settings{Adaptive: true, ExactLimit: 50_000}), Settings{}, Settings{Adaptive: true, Budget: 50_000, ExactLimit: 50_000}},
+		"but not below the least":   {founded(asks), Settings{ExactLimit: 5}, Settings{Adaptive: true, Budget: least, ExactLimit: least}},
+		"a higher limit":            {founded(asks), Settings{ExactLimit: 2 * most}, Settings{Adaptive: true, Budget: most, ExactLimit: 2 * most}},
 	} {
 		if c.want.Policy = SingleRange; c.own.Over(c.cluster) != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, c.own.Over(c.cluster), c.want)

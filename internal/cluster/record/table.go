@@ -20,6 +20,9 @@ const (
 	KeepGaps = "keep-gaps"
 )
 
+// adaptiveByDefault says whether a new cluster stores Adaptive unasked. Clusters that exist keep what they have either way.
+const adaptiveByDefault = false
+
 // Default stands in for a table, and names the settings of the whole cluster.
 const Default = "default"
 
@@ -29,9 +32,13 @@ type Settings struct {
 	Budget     int    `json:"budget,omitempty"`
 	ExactLimit int    `json:"exact_limit,omitempty"`
 	Policy     string `json:"policy,omitempty"`
-	// Adaptive asks for an adaptive budget, unless Budget is set too. A new cluster stores it unasked. Earlier releases' clusters and backups
-	// lack it, and so keep their fixed budget (journal/adaptive-budget.md).
+	// Adaptive asks for an adaptive budget, unless Budget is set too. Bystanders of a scattered settlement then have a p99 of 2 to 7 ms, where
+	// they would wait for its end. It is off by default because that is about three times their calm p99, and some steps take over 5 ms.
+	// Turn it on for a table whose large transactions lie among other rows, as in a secondary index (journal/adaptive-budget.md).
 	Adaptive bool `json:"adaptive,omitempty"`
+	// AdaptiveSharded is Adaptive for all sharded tables, so it is only under Default. Every new cluster stores it. Those tables are never
+	// coarsened, so under a fixed budget their settlements would be refused.
+	AdaptiveSharded bool `json:"adaptive_sharded,omitempty"`
 	// MaxQueue fails a call at once if so many wait for its key already. That bounds a hot key's latency and its waiters' memory.
 	// It is off by default because the calls that it fails might have been served. Turn it on for a table whose callers would rather
 	// fail than wait, or may not yield (journal/long-queues.md).
@@ -97,7 +104,17 @@ func (ts Tables) CheckRoom(table string) error {
 var ErrNoRoom = fmt.Errorf("at most %d tables can have settings: clear another's, or change the default", MaxTables)
 
 // Of returns the settings in force for a table that is in no pack.
-func (ts Tables) Of(table string) Settings { return ts[table].Over(ts[Default]) }
+func (ts Tables) Of(table string) Settings {
+	id, _ := keyspace.ParseTable(table) // Default is no table, and so is not sharded
+	return ts[table].Over(ts.DefaultsFor(id))
+}
+
+// DefaultsFor returns the cluster's settings as they apply to a table of this kind.
+func (ts Tables) DefaultsFor(table keyspace.Table) Settings {
+	d := ts[Default]
+	d.Adaptive = d.Adaptive || d.AdaptiveSharded && table.IsSharded()
+	return d
+}
 
 // Over returns s with every gap filled, from the cluster's settings d if they have it.
 func (s Settings) Over(d Settings) Settings {

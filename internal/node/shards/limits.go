@@ -30,27 +30,30 @@ func (old openPacks) follow(tables record.Tables) openPacks {
 }
 
 func limits(tables record.Tables, packs openPacks) func(keyspace.Table) held.Limits {
-	of := func(own record.Settings) held.Limits {
-		s := own.Over(tables[record.Default])
+	of := func(table keyspace.Table, own record.Settings) held.Limits {
+		s := own.Over(tables.DefaultsFor(table))
 		l := held.Limits{Budget: s.Budget, ExactLimit: s.ExactLimit, KeepGaps: s.Policy == record.KeepGaps, MaxQueue: s.MaxQueue, IdleLimit: s.IdleLimit()}
 		if s.Adaptive {
 			l.Least = keyspace.LeastBudget
 		}
 		return l
 	}
-	fallback, special := of(record.Settings{}), map[keyspace.Table]held.Limits{}
+	whole, sharded := of(0, record.Settings{}), of(keyspace.Sharded(0), record.Settings{})
+	special := map[keyspace.Table]held.Limits{}
 	for name, s := range tables {
 		if table, err := keyspace.ParseTable(name); err == nil {
-			special[table] = of(s)
+			special[table] = of(table, s)
 		}
 	}
 	return func(table keyspace.Table) held.Limits {
 		if l, ok := special[table]; ok {
 			return l
+		} else if len(packs) == 0 && table.IsSharded() {
+			return sharded
 		} else if len(packs) == 0 {
-			return fallback
+			return whole
 		}
 		name := table.String()
-		return of(packs[record.PackOf(name)].tables[name])
+		return of(table, packs[record.PackOf(name)].tables[name])
 	}
 }
