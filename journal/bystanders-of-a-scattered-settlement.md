@@ -100,7 +100,7 @@ These are from `BenchmarkLongestSteps` with 2M keys, on a busy machine, in ms. E
 | the grant of 500,000 new keys | 4.5, 22 | 5.6, 7.9 |
 | that of 500,000 upgrades | 199, 299 | 208, 309 |
 
-Keeping gaps spent its time in inboxes. A search there now turns most entries down by one comparison of words, and a pack is cut into 256 pieces at most, where it was 512. `Key.Len` no longer reads a long key's bytes, which was a cache miss for each key of a huge call.
+Keeping gaps spent its time in inboxes. A search there now turns most entries down by one comparison of words. The second column also cut a pack into 256 pieces, and not 512. That closed gaps which had stayed open, so it was taken back. `Key.Len` no longer reads a long key's bytes, which was a cache miss for each key of a huge call.
 
 **The goal of 5 ms is missed by all rows but the first.** They need keys in two modes, or one call of hundreds of thousands. Slices would cure them all, but a waiter and a promoted standby must see all of a grant or none, and [that has no cheap form](bugs/some-steps-still-grow-with-one-transaction.md).
 Two rules would meet the figure, and neither was taken. To coarsen every call of over 10,000 keys trades one stall of 8 ms for a table lock. To refuse replacements over 2,000 weaker keys trades 14 ms for `ErrLimit`.

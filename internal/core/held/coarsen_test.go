@@ -44,7 +44,7 @@ func TestKeepingGapsLeavesTheWidestOpenAmongManyKeys(t *testing.T) {
 	}
 	expect(t, r.lock(b, exclusive, key(1)), Fits)
 	h := b.Holding(testTable)
-	must(t, h.Entries() >= 2*mostPieces && h.Entries() <= 2*maxCover, "it retains %d", h.Entries())
+	must(t, h.Entries() == 2*maxCover, "it retains %d", h.Entries())
 	for i := range clusters {
 		must(t, !h.Holds(key(i*apart+apart/2)), "gap %d is closed", i)
 		must(t, !slices.ContainsFunc(keysFrom(i*apart, size, 3), func(k keyspace.Key) bool { return !h.Holds(k) }), "a key is lost")

@@ -52,9 +52,6 @@ func (o *outline) addHolding(h *Holding) {
 	})
 }
 
-// mostPieces keeps the step under 5 ms, since each cut of a pack searches an inbox.
-const mostPieces = 256
-
 // addPack looks at no more keys of a pack than it makes pieces. It cuts the pack where others hold keys, and then the widest piece
 // at its middle, again and again. So a gap that it misses is narrower than every piece that is left.
 func (o *outline) addPack(r *record) {
@@ -63,7 +60,6 @@ func (o *outline) addPack(r *record) {
 		return
 	}
 	var measure ruler
-	most := min(o.most, mostPieces)
 	pieces, widths := []keyspace.Range{r.span}, []gap{measure.across(r.span)}
 	cut := func(i int, at keyspace.Key) {
 		gap := r.tree().Around(at)
@@ -74,9 +70,9 @@ func (o *outline) addPack(r *record) {
 		if i := sort.Search(len(pieces), func(i int) bool { return k.Less(pieces[i].Hi) }); i < len(pieces) && pieces[i].Lo.Less(k) {
 			cut(i, k)
 		}
-		return len(pieces) <= most/2
+		return len(pieces) <= o.most/2
 	})
-	for len(pieces) < most {
+	for len(pieces) < o.most {
 		i := slices.Index(widths, slices.MinFunc(widths, widestFirst))
 		if widths[i] == noGap {
 			break
