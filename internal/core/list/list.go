@@ -21,7 +21,7 @@ func (k *Link[T]) Next() *T { return k.next.item }
 
 // Leave takes k out of its ring, if it is in one.
 func (k *Link[T]) Leave() {
-	if k.Listed() {
+	if k.next != nil {
 		k.prev.next, k.next.prev = k.next, k.prev
 		*k = Link[T]{}
 	}
@@ -39,7 +39,7 @@ type items[T any] struct {
 
 // closed returns the end of r, which on first use it links to itself.
 func (r *items[T]) closed() *Link[T] {
-	if !r.end.Listed() {
+	if r.end.next == nil {
 		r.end.prev, r.end.next = &r.end, &r.end
 	}
 	return &r.end
@@ -47,7 +47,7 @@ func (r *items[T]) closed() *Link[T] {
 
 // First returns the first item, or nil.
 func (r *items[T]) First() *T {
-	if !r.end.Listed() {
+	if r.end.next == nil {
 		return nil
 	}
 	return r.end.next.item
@@ -64,7 +64,7 @@ func (r *items[T]) Empty() bool { return r.First() == nil }
 
 // All yields the items in order. The item in hand may leave, but no other. A loop that does more goes through a Snapshot.
 func (r *items[T]) All(yield func(*T) bool) {
-	for k := r.closed().next; k != &r.end; {
+	for k := r.end.next; k != nil && k != &r.end; {
 		item := k.item
 		if k = k.next; !yield(item) {
 			return

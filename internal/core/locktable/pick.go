@@ -50,10 +50,16 @@ func (s *Shard) pick(w *Wait, r *Request, res *Result) {
 // findFree returns the first candidates that nothing is in the way of, and at how many waits that were due it has looked first.
 func (s *Shard) findFree(w *Wait, r *Request, mostLooks int) (picked []uint32, looks int) {
 	picked = s.picks.at[:0]
+	var o obstacle
 	for i := 0; i < len(r.Keys) && len(picked) < r.Limit; i++ {
-		var o obstacle
+		// A range that has stopped one candidate often stops the next, which then needs no search.
+		stopped := o.lock.Form != held.Keys && o.lock.Keys.Contains(r.Keys[i])
+		if !stopped {
+			o = obstacle{}
+			stopped = w.anyObstacle(s.picks.one(w, r, i), &o)
+		}
 		switch {
-		case !w.anyObstacle(s.picks.one(w, r, i), &o) || s.hasAlready(w, r, i):
+		case !stopped || s.hasAlready(w, r, i):
 			picked = append(picked, uint32(i))
 		case looks < mostLooks && s.makeWay(&o):
 			looks, i = looks+1, i-1
