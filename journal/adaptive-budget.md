@@ -4,7 +4,7 @@
 - **Options.** Keep 10,000; a fixed 16M; 16M that falls to 10,000 for a run of integers and when memory is short.
 - **Choice.** The last, for a table or a cluster that asks. It is to be the default of new clusters once it meets the goals for bystanders and for steps.
 - **Deciding number.** Beside 8M and 3M scattered rows, bystanders' p99 is 4.1 ms. With 10,000 they wait for the settlement to end.
-- **Status.** It stands, and is off by default. That p99 is 1.5 to 4.6 times the calm one, against a goal of 2, and some steps take over 5 ms. `adaptiveByDefault` in `internal/cluster/record` turns it on.
+- **Status.** It stands, and is off by default. That p99 is 1.5 to 2.6 times the calm one, against a goal of 2, and some steps take over 5 ms. fb8e6204 makes it the default, and was [checked from outside](ranges-and-the-default-checked-from-outside.md). 6ba93be2 takes that back until both goals are met.
 
 *The code of what lost.* Both other options are `--budget`. The attempts on bystanders' p99 are [a patch](figures/bystanders-beside-packing.patch).
 This builds on [packed holdings](packed-holdings.md). All checks here were model-run.
