@@ -247,3 +247,30 @@ func TestACycleEndsInTimeThoughItsCallWaitsForCreditInEachRound(t *testing.T) {
 		t.Error("the cycle still stands")
 	}
 }
+
+// Its client is far, has credit for one request, and always has younger calls in line.
+func TestACallOfManyFramesIsNotStarvedOfCredit(t *testing.T) {
+	o, c := newNarrow(holder.DefaultLease)
+	o.Reroute(c.Host, ^c.Host, 400*time.Millisecond)
+	o.run(3 * time.Second)
+	var holders []*txn
+	for key := range 20 {
+		x := o.begin(c)
+		held := x.outcomeOf(o.slow, -1-key)
+		o.runUntil(func() bool { return *held == nil })
+		holders = append(holders, x)
+	}
+	next := 1_000_000
+	for _, x := range holders[1:] {
+		var work func(error)
+		work = func(error) {
+			next++
+			x.lock(o.slow, keyspace.Exclusive, next, work)
+		}
+		work(nil)
+	}
+	_, outcome := holders[0].launch(lockAllOf(exclusively(keyspace.Table(o.slow), consecutive(0, 10*wire.MaxKeyBytes/8))))
+	if o.run(wire.CycleBound); *outcome != nil {
+		t.Errorf("after 2 s: %v", *outcome)
+	}
+}
