@@ -4,7 +4,7 @@
 - **Options.** Less garbage, or rarer collections. A rebuild that yields its core, or moves to another. Packing in the grant, on the working thread, or in the poller's idle time. Smaller frames.
 - **Choice.** Less garbage and rarer collections, a rebuild that yields, and packing in idle time.
 - **Deciding number.** Nodes collected 23 times a second, and without those moments the p99 was 3.0 ms in place of 4.3. Now they collect twice a second.
-- **Status.** It stands. The p99 is 1.5 times the calm one with integers. **With keys of 16 bytes the goal is still missed:** 2.6 times, or 2.1 if each node has its own cores.
+- **Status.** It stands. The p99 is 1.2 to 1.7 times the calm one with integers. **With longer keys the goal is [still missed](#rebuilds-that-fell-behind):** 1.8 to 2.2 times with 16 bytes, and 1.8 to 3.3 with 36.
 
 *The code of what lost.* [One patch](figures/long-events-beside-a-settlement.patch) has the recorder of events, the reader of the scheduler's trace, and the variants behind environment variables. It is for an earlier form of 1273026c.
 [Another](figures/a-spinner-that-moves.patch) has a spinner that leaves a shared core. All checks were model-run.
@@ -83,9 +83,43 @@ These are single runs of `rowlock bench scattered` on 32 quiet cores, in ms. The
 | 16 bytes, with `--server-cores 0-3/4-7/8-11/12-15 --generator-cores 16-31` | 0.24 | 1.16 | 0.55 | 2.6 |
 | 16 bytes, with a spinner that leaves a core which it has lost for 0.25 ms | 0.32 | 2.2 | | 5.1 |
 
-So over half of what is left comes from nodes that share cores. The last row may be a gain, or only a quieter host. It is the next thing to measure.
+So over half of what is left comes from nodes that share cores. The last row may be a gain, or only a quieter host. [It was no gain.](#rebuilds-that-fell-behind)
 
 In three alternating runs of 4 s, `night` had a p99 of 0.99 to 1.10 ms before, and now 1.09, 1.13 and, with stolen cores, 1.63. Its nodes have 13 MiB more RSS in all. `uniform` did 221,000 to 237,000 a second, and now 226,000, 242,000 and, with stolen cores, 206,000.
+
+## Rebuilds that fell behind
+
+[A third patch](figures/what-the-slowest-bystanders-meet.patch), for 93e32ca0, says what each thread was doing while the slowest 1% were under way. These runs took 6 s, at the full rate: `--rows 1650000,620000`.
+The host stole 0.1 to 1.5 cores, and in some runs so many that they are left out. So counts and shares say more than the p99s do.
+
+- **The owner's poller is near its limit.** With keys of 36 bytes it spends 69 to 83% of its time in unbroken stretches of work of over 0.1 ms, and with 16 bytes about 60%. So it has next to no idle time to pack in, and requests queue.
+- **So was the working thread,** which rested for a millisecond after each one of work. It was awake for 57 to 60% of the time. Rebuilds that fall behind are done by the poller.
+- **Standbys are replaced in the middle.** About a second after the load begins, six shards get new streams, presumably [by load](pacing-a-pile.md#standbys-by-load). A little later one call of a settlement waits, for longer the more it holds. The settlement then catches up with no pause between its calls.
+- **The generator's collections** take at most 2% of the time, and 5 to 28% of the slowest transactions' time in the quieter runs. Its lookouts had lost their cores about twice as often then as otherwise.
+
+So a rebuild no longer counts towards a rest while cores stand idle. These are four runs each, with 36 bytes. The second row also prefetched 64 bytes of an inbox in place of 32, which was not timed alone and is not kept.
+
+| | rebuilds that a poller did | the settlement's longest call, ms | p99, ms |
+| --- | --- | --- | --- |
+| before | 204 to 421 | 196 to 585 | 4.1, 5.8, 8.8, 11.8 |
+| with no rest after rebuilds | 52 to 132 | under 110 | 4.3, 4.7, 4.8, 14.4 |
+
+The p99 does not show a gain beyond its noise. With 16 bytes, pollers did 31 and 80 rebuilds before, and 31 and 33 afterwards.
+
+These are three runs of `rowlock bench scattered --scatter KIND` for each kind, with that change, on a host that stole under 0.04 cores. One run of each, marked with a star, went on to measure the calm p99. Times are in ms.
+
+| keys | p99 | calm | ratio | the worst second's p99 |
+| --- | --- | --- | --- | --- |
+| integers | 1.51, 1.82\*, 1.26 | 1.05 | 1.4, 1.7, 1.2 | 4.3, 7.4, 3.1 |
+| 16 bytes | 1.90\*, 2.08, 1.70 | 0.94 | 2.03, 2.2, 1.8 | 8.1, 6.6, 4.9 |
+| 36 bytes | 4.03, 2.53\*, 2.13 | 1.22 | 3.3, 2.1, 1.8 | 7.3, 5.1, 4.7 |
+
+No second is over 10 ms. The ratio is missed in four of the six runs with long keys. The code before was not run on this host, so how much of this is the change's doing is not known.
+
+**A spinner that leaves a shared core lost.** Moving after 40 µs without its core, threads moved 5,700 times a second, at 80 µs each, and lost their cores no less often. With 36 bytes the p99 was 7.1 ms against 5.3. After 10 µs, with 16 bytes, it was 6.8 against 3.9.
+A threshold of 250 µs, a spin of 2 ms, smaller frames and a heap that is touched beforehand were tried too. Stolen cores spoilt most of those runs, and the others showed no gain.
+
+Next, take work from the owner's poller, where a call of 1,000 keys of 36 bytes takes about 0.7 ms with its packing. And let a shard keep a standby that has a large copy.
 
 ## Steps
 
