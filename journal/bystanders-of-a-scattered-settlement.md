@@ -4,7 +4,7 @@
 - **Options.** Less garbage, or rarer collections. A rebuild that yields its core, or moves to another. Packing in the grant, on the working thread, or in the poller's idle time. Smaller frames.
 - **Choice.** Less garbage and rarer collections, a rebuild that yields, and packing in idle time.
 - **Deciding number.** Nodes collected 23 times a second, and without those moments the p99 was 3.0 ms in place of 4.3. Now they collect twice a second.
-- **Status.** It stands. The p99 is 1.2 to 1.7 times the calm one with integers. **With longer keys the goal is [still missed](#rebuilds-that-fell-behind):** 1.8 to 2.2 times with 16 bytes, and 1.8 to 3.3 with 36.
+- **Status.** It stands. The p99 is 1.2 to 1.7 times the calm one with integers. **With longer keys the goal is [still missed](#rebuilds-that-fell-behind):** 1.8 to 2.2 times with 16 bytes, and 1.8 to 3.3 with 36. Those runs had 626b1ee1.
 
 *The code of what lost.* [One patch](figures/long-events-beside-a-settlement.patch) has the recorder of events, the reader of the scheduler's trace, and the variants behind environment variables. It is for an earlier form of 1273026c.
 [Another](figures/a-spinner-that-moves.patch) has a spinner that leaves a shared core. All checks were model-run.
@@ -97,7 +97,7 @@ The host stole 0.1 to 1.5 cores, and in some runs so many that they are left out
 - **Standbys are replaced in the middle.** About a second after the load begins, six shards get new streams, presumably [by load](pacing-a-pile.md#standbys-by-load). A little later one call of a settlement waits, for longer the more it holds. The settlement then catches up with no pause between its calls.
 - **The generator's collections** take at most 2% of the time, and 5 to 28% of the slowest transactions' time in the quieter runs. Its lookouts had lost their cores about twice as often then as otherwise.
 
-So a rebuild no longer counts towards a rest while cores stand idle. These are four runs each, with 36 bytes. The second row also prefetched 64 bytes of an inbox in place of 32, which was not timed alone and is not kept.
+In 626b1ee1 a rebuild does not count towards a rest while cores stand idle. That is taken out again, since it has no test yet. These are four runs each, with 36 bytes. The second row also prefetched 64 bytes of an inbox in place of 32, which was not timed alone and is not kept.
 
 | | rebuilds that a poller did | the settlement's longest call, ms | p99, ms |
 | --- | --- | --- | --- |

@@ -4,7 +4,7 @@
 - **Options.** Coarsen every call of over 10,000 keys; grant in slices; do the work for each key before the step, and keep it for as long as the holding does not change.
 - **Choice.** The last. It changes no answer. A coarsening likewise hands its plan's count to its grant.
 - **Deciding number.** The store grants 500,000 upgrades in 0.6 ms, and took 300 to 500.
-- **Status.** It stands, and **the goal is still missed**: by three kinds of coarsening, and by a huge call beside another call of its transaction.
+- **Status.** The code is in 20f8b9f4, eb3f0cc2 and a2cd37b0, and is taken out until it has had a check from outside and the planted bugs. With it **the goal is still missed**: by three kinds of coarsening, and by a huge call beside another call of its transaction.
 
 *The code of what lost.* Neither was built. The first is a table lock for a call that fits. The second lets a waiter or a promoted standby see half of a grant.
 All checks here were model-run.

@@ -32,12 +32,8 @@ func tailBytes(keys []keyspace.Key) (n int64) {
 
 func rangeBytes(r keyspace.Range) int64 { return tailBytes([]keyspace.Key{r.Lo, r.Hi}) }
 
-// bytes leaves out the tails of the keys.
-func (l *keyList) bytes() int64 { return 8*int64(cap(l.words)) + keyBytes*int64(cap(l.keys)) }
-
-// cost is given the tailBytes of its keys.
-func (r *record) cost(tails int64) int64 {
-	bytes := recordBytes + r.keys.bytes() + tails
+func (r *record) cost() int64 {
+	bytes := recordBytes + 8*int64(cap(r.keys.words)) + keyBytes*int64(cap(r.keys.keys)) + tailBytes(r.keys.keys)
 	switch {
 	case r.place == ranged:
 		return bytes + nodeBytes + rangeBytes(r.span)
@@ -63,14 +59,6 @@ func (c *Claim) cost() int64 {
 		return costOfKeys(c.Keys)
 	}
 	return recordBytes + nodeBytes + rangeBytes(c.Range)
-}
-
-// cost estimates what the grant of p for a would take.
-func (p *Plan) cost(a *Ask) int64 {
-	if p.drafted {
-		return a.kept.drafts.cost
-	}
-	return costOf(p.Need)
 }
 
 func costOf(claims []Claim) (bytes int64) {

@@ -141,8 +141,7 @@ func (s *Store) planCover(h *Holding, a *Ask, p *Plan, c cover) {
 		return
 	}
 	taken := coarseningCut(h, c)
-	taken.counted = new(s.count(h, &taken))
-	p.cover, p.taken, p.tally = c, &taken, taken.counted.tally
+	p.cover, p.tally = c, s.tallyAfter(h, &taken, taken.losses(h))
 	for _, r := range c {
 		p.tally.addRanges(r.mode, Coarsened, len(r.ranges))
 	}

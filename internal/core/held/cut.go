@@ -19,24 +19,6 @@ type cut struct {
 	final       bool           // it is being carried out, and not just planned
 	outlived    int64          // the keys that it has taken, and that count for now by another record: see weight.go
 	mayGoFrom   uint64         // the first call that can be undone while the range stays
-
-	// A coarsening keeps what it has found, so that its grant need not repeat its plan.
-	counted *count
-	left    [keyspace.NumModes]*reader // by leftOf
-}
-
-// A count is what a cut takes from listed records, and the tally that it leaves.
-type count struct {
-	losses []loss
-	tally  tally
-}
-
-func (s *Store) count(h *Holding, c *cut) count {
-	if c.counted != nil {
-		return *c.counted
-	}
-	losses := c.losses(h)
-	return count{losses, s.tallyAfter(h, c, losses)}
 }
 
 func coarseningCut(h *Holding, c cover) cut {
@@ -208,13 +190,12 @@ func (s *Store) cut(h *Holding, c *cut) bool {
 	if c.rollsBackPacks(h) {
 		return s.rollBackPacks(h, c)
 	}
-	c.final = true
-	after := s.count(h, c)
-	losses := after.losses
+	losses := c.losses(h)
 	for _, l := range losses {
 		s.looks += l.record.looksToLose(l.record.keys.len() - len(l.rest))
 	}
-	if h.tally = after.tally; c.coarsens {
+	c.final = true
+	if h.tally = s.tallyAfter(h, c, losses); c.coarsens {
 		h.gainsFrom = h.changes
 	}
 	s.remove(h, losses)

@@ -104,28 +104,7 @@ func TestLargeRangesAbsorbInStepsThatDoNotGrowWithTheKeys(t *testing.T) {
 	})
 }
 
-func TestLargeCallIsGrantedWithoutALookAtEachKey(t *testing.T) {
-	const n = 200_000
-	meteredBothWays(t, func(t *testing.T, newRig rigMaker) {
-		r, keys := newRig(plenty, Limits{Budget: mostEntries}), scatteredAccounts(n)
-		r.config.Changed = func(_ *Branch, c *Change) { c.Encode() }
-		b := r.Begin()
-		b.Mirrored = true
-		r.lockInCalls(t, b, shared, keys[:n/2])
-		expect(t, r.lock(r.Begin(), exclusive, account(1), account(4*n-5)), Fits)
-		keyspace.Sort(keys)
-		h, _ := r.begin(b, testTable)
-		for frame := range slices.Chunk(keys, 2000) {
-			r.Stage(h, &r.ask, exclusive, frame)
-		}
-		work := meter.Count(func() { expect(t, r.finish(h), Fits) })
-		must(t, work <= meter.Bound && h.Entries() == n, "the grant does %d units of work, and leaves %d entries", work, h.Entries())
-		work = meter.Count(func() { r.begin(b, testTable) })
-		must(t, work <= meter.Bound, "the next call begins with %d units of work", work)
-	})
-}
-
-// TestTheGrantOfAHugeCallIsAShortStep, in package sim, runs this. Another call of the transaction is granted before the last frame.
+// TestTheGrantOfAHugeCallIsAShortStep, in package sim, runs this.
 func TestTheLastFrameOfAHugeCallLooksAtFewKeys(t *testing.T) {
 	metered(t, func() {
 		r := newRig(plenty, Limits{Budget: mostEntries})
@@ -133,9 +112,6 @@ func TestTheLastFrameOfAHugeCallLooksAtFewKeys(t *testing.T) {
 		for frame := range slices.Chunk(keysFrom(0, 1_000_000, 1), 2000) {
 			r.Stage(h, &r.ask, exclusive, frame)
 		}
-		other, plan := Ask{Call: r.ask.Call + 1, Floor: r.ask.Call, Claims: []Claim{{Mode: exclusive, Keys: keysFrom(-1, 1, 1)}}}, new(Plan)
-		r.Plan(h, &other, plan)
-		r.Grant(h, &other, plan, 1)
 		work := meter.Count(func() { expect(t, r.finish(h), Fits) })
 		must(t, work <= meter.Bound, "the grant does %d units of work", work)
 	})

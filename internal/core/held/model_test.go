@@ -119,7 +119,7 @@ func (m *model) keys() []keyspace.Key {
 
 func (m *model) replay(s *Store, b *Branch, c *Change) {
 	var read Change
-	must(m.t, read.Read(c.Encode()) == nil, "%+v cannot be read", c)
+	must(m.t, read.Read(c.Append(nil)) == nil, "%+v cannot be read", c)
 	h, _, _, _ := s.Open(b, read.Table())
 	must(m.t, s.Apply(h, &read, 1) == Fits, "%+v cannot be applied", c)
 }

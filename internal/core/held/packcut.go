@@ -83,10 +83,6 @@ func (c *cut) takesMostOf(r *record) bool {
 
 // leftOf returns the keys of the pack r that a coarsening leaves, and their calls.
 func (c *cut) leftOf(r *record) (keys []keyspace.Key, calls []uint64) {
-	left := &c.left[r.mode.Index()]
-	if *left != nil {
-		return (*left).keys, (*left).calls
-	}
 	for _, gap := range c.cover.gapsIn(r.mode, r.span) {
 		for k, call := range r.tree().Scan(gap, 0, math.MaxUint64) {
 			if !c.cover.absorbs(r.mode, only(k)) {
@@ -94,7 +90,6 @@ func (c *cut) leftOf(r *record) (keys []keyspace.Key, calls []uint64) {
 			}
 		}
 	}
-	*left = &reader{keys: keys, calls: calls}
 	return keys, calls
 }
 
@@ -130,7 +125,11 @@ func (s *Store) cutPacks(h *Holding, c *cut) (any bool) {
 		}
 		if c.takesMostOf(r) {
 			keys, calls := c.leftOf(r)
-			set.KeepOnly(r.mode, keys, calls)
+			set.Delete(r.mode, keys, calls)
+			set.Clear(r.mode)
+			for i := range keys {
+				set.Insert(r.mode, keys[i:i+1], calls[i])
+			}
 			any = true
 			continue
 		}

@@ -143,22 +143,16 @@ func (s *Store) countLeft(h *Holding, c *cut, mode keyspace.Mode) (n int) {
 	return n
 }
 
-// countAmong returns how many of some keys of r count by that record, for a coarsening. That takes all of a key's records in a mode, or none.
-// So any of them can be the one, and it is the pack, which then need not be searched for its own keys.
+// countAmong returns how many of some keys of r count by that record.
 func (r *record) countAmong(keys []keyspace.Key) (n int) {
-	if n = len(keys); !r.doubled {
-		return n
+	if !r.doubled {
+		return len(keys)
 	}
-	rivals, has := atLeast[r.mode], r.holding.store.blankPossessions(n)
-	if r.packed {
-		rivals &^= setOf(r.mode)
-	}
-	r.holding.meetKeys(keys, rivals, func(o *record, i int) step {
-		if has[i].exact == 0 && (o.mode != r.mode || o.packed || o.mention().precedes(r.mention())) {
-			has[i].exact, n = o.mode, n-1
+	for _, f := range r.holding.findFirsts(nil, keys, everyRecord) {
+		if f[r.mode.Index()].record == r && f.strongest(nil) == r.mode {
+			n++
 		}
-		return nextMode
-	})
+	}
 	return n
 }
 
@@ -172,10 +166,6 @@ func (s *Store) uncountDoubles(t *tally, c *cut, mode keyspace.Mode, losses []lo
 		}
 		if s.keys = append(s.keys[:0], l.gone...); len(l.gone) == 0 {
 			s.keys = r.keys.appendTo(s.keys)
-		}
-		if c.coarsens {
-			t.count(mode, -r.countAmong(s.keys))
-			continue
 		}
 		before = r.holding.findFirsts(before, s.keys, everyRecord)
 		keys := s.keys[:0]

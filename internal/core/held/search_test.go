@@ -80,13 +80,3 @@ func TestShortTransactionsAllocateNothing(t *testing.T) {
 	n := testing.AllocsPerRun(10, round)
 	must(t, n == 0, "%d transactions allocate %v times", len(traffic.calls), n)
 }
-
-// A call of more keys than a record takes is checked from the side of the few that others hold.
-func TestAHugeCallMeetsEachOfAFewKeys(t *testing.T) {
-	const n = 3 * maxRecordKeys
-	for _, theirs := range []int{0, 1, n, n + 1, 2*n - 2} {
-		r := newRig(plenty, usualLimits)
-		expect(t, r.lock(r.Begin(), shared, key(-1), key(theirs), key(2*n+1)), Fits)
-		expect(t, r.lock(r.Begin(), exclusive, keysFrom(0, n, 2)...), []Status{blocked, Fits}[theirs%2])
-	}
-}

@@ -10,10 +10,6 @@ import (
 // It returns how many keys of a lie in a coarsened range of h.
 func (s *Store) sift(h *Holding, a *Ask, p *Plan, taken *cut) (inRanges int64) {
 	p.adds, p.folded, p.fresh = emptied(p.adds), emptied(p.folded), taken == nil
-	if p.drafted = taken == nil && a.isDrafted(h); p.drafted {
-		p.siftDrafted(a)
-		return 0
-	}
 	for _, mode := range strongestFirst {
 		for i := range a.Claims {
 			switch c := &a.Claims[i]; {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
-	"math"
 	"slices"
 	"unsafe"
 
@@ -107,29 +106,8 @@ func appendEntry(inbox []byte, e entry) []byte {
 
 // entriesOf yields those of an inbox whose calls are up to last.
 func entriesOf(inbox []byte, last uint64) iter.Seq[entry] {
-	lo, hi := uint64(0), uint64(math.MaxUint64)
-	return entriesNear(inbox, last, &lo, &hi)
-}
-
-// passOthers returns an inbox from the first entry on whose first word may be from lo to hi. It decodes nothing.
-func passOthers(inbox []byte, lo, hi uint64) []byte {
-	at := 0
-	for at < len(inbox) && 8 <= inbox[at] && inbox[at] < 0x80 && binary.BigEndian.Uint64(inbox[at+1:])-lo > hi-lo {
-		for at += 1 + int(inbox[at]); inbox[at] >= 0x80; { // the call
-			at++
-		}
-		at++
-	}
-	return inbox[at:]
-}
-
-// entriesNear is entriesOf, less most of those whose first words are not from lo to hi. Its caller may narrow these as it goes.
-func entriesNear(inbox []byte, last uint64, lo, hi *uint64) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
-		for {
-			if inbox = passOthers(inbox, *lo, *hi); len(inbox) == 0 {
-				return
-			}
+		for len(inbox) > 0 {
 			length, start := binary.Uvarint(inbox)
 			end := start + int(length)
 			call, size := binary.Uvarint(inbox[end:])
@@ -229,8 +207,8 @@ func (g *group) find(l *leaf, key []byte, hash uint64) (call uint64, after int, 
 		return 0, at, false
 	}
 	word := wordOf(key)
-	for e := range entriesNear(g.inbox, g.inboxTo, &word, &word) {
-		if bytes.Equal(e.key, key) {
+	for e := range entriesOf(g.inbox, g.inboxTo) {
+		if wordOf(e.key) == word && bytes.Equal(e.key, key) {
 			return e.call, at, true
 		}
 	}
@@ -268,7 +246,7 @@ type query struct {
 // inInbox appends the entries that q asks for, or only the first, in the order of a scan. One comparison of words turns down nearly all others.
 func (g *group) inInbox(found []entry, q query, step int, onlyFirst bool) []entry {
 	lo, hi := wordOf(q.lo), wordOf(q.hi)
-	for e := range entriesNear(g.inbox, min(q.last, g.inboxTo), &lo, &hi) {
+	for e := range entriesOf(g.inbox, min(q.last, g.inboxTo)) {
 		word := wordOf(e.key)
 		switch {
 		case word-lo > hi-lo || e.call < q.first || bytes.Compare(e.key, q.lo) < 0 || bytes.Compare(e.key, q.hi) > 0:

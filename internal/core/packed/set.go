@@ -77,23 +77,6 @@ func (s *Set) Delete(mode keyspace.Mode, keys []keyspace.Key, calls []uint64) {
 	s.rank(mode.Index(), keys, func(i int) uint64 { return calls[i] }, -1)
 }
 
-// KeepOnly is Clear, but for some ascending keys that s has in the mode, given their calls.
-func (s *Set) KeepOnly(mode keyspace.Mode, keys []keyspace.Key, calls []uint64) {
-	m, callOf, scratch := mode.Index(), func(i int) uint64 { return calls[i] }, getScratch()
-	defer scratches.Put(scratch)
-	s.rank(m, keys, callOf, -1)
-	s.Clear(mode)
-	entries := scratch.of(keys, 0)
-	for i, call := range calls {
-		entries[i].call = call
-		s.entries[m].add(call, 1)
-	}
-	for part := range s.trees[m].parts(entries, groupBytes) {
-		s.trees[m].append(part)
-	}
-	s.rank(m, keys, callOf, 1)
-}
-
 // A takers has one more than the call that took a key in each mode, or 0.
 type takers [keyspace.NumModes]uint64
 

@@ -10,8 +10,6 @@ import (
 
 // Deferred work rests after so long. Giving up a mutex between slices is not enough: on a node with few cores,
 // the thread that polls also needs one to be free when a request comes.
-//
-// A rebuild does not count while cores stand idle. It holds no mutex, and those that fall behind are done by the thread that polls.
 const (
 	workBeforeRest = time.Millisecond
 	rest           = time.Millisecond // no sleep is shorter
@@ -47,13 +45,8 @@ func (s *Server) workAWhile() (due, now clock.Time) {
 	now = clock.Now()
 	began, wrote := now, now
 	for due = s.owner.Due(); due != 0 && due <= now && now.Sub(began) < workBeforeRest; due = s.owner.Due() {
-		before := now
 		s.owner.Work(now)
-		now = clock.Now()
-		if rebuilt := s.gaveWay > before; rebuilt && transport.GiveWay(now) {
-			began += now - before
-		}
-		if now.Sub(wrote) >= longestTurn/2 {
+		if now = clock.Now(); now.Sub(wrote) >= longestTurn/2 {
 			s.unwritten.write()
 			if !transport.GiveWay(now) { // with cores to spare, Gosched would only wake a thread that has nothing to do
 				runtime.Gosched()
