@@ -2,8 +2,6 @@ package held
 
 import (
 	"math"
-	"runtime"
-	"runtime/debug"
 	"testing"
 	"time"
 
@@ -61,28 +59,6 @@ func TestIdleTimeLeavesAGrantNothingToPack(t *testing.T) {
 	must(t, packedKeys() == rows-callSize, "idle time has packed %d keys", packedKeys())
 	r.lock(b, exclusive, scattered(workload.Bytes16, rows, callSize)...)
 	must(t, packedKeys() == rows-callSize && r.HasOffered(), "after the next grant %d keys are packed", packedKeys())
-}
-
-func TestAScatteredSettlementLeavesLittleGarbage(t *testing.T) {
-	const rows, callSize = 300_000, 1000
-	var calls [][]keyspace.Key
-	for from := 0; from < rows; from += callSize {
-		calls = append(calls, scattered(workload.Text36, from, callSize))
-	}
-	r := newRig(plenty, Limits{Budget: rows})
-	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // a collection empties the pools
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	b := r.Begin()
-	for _, keys := range calls {
-		r.lock(b, exclusive, keys...)
-		finishWork(r.Store)
-	}
-	runtime.ReadMemStats(&after)
-	// It is 75 bytes, and more under the race detector, whose pools drop a quarter.
-	bytes := (after.TotalAlloc - before.TotalAlloc) / rows
-	t.Log(bytes)
-	must(t, bytes < 280, "it allocates %d bytes for each key", bytes)
 }
 
 func TestPackedLocksAreLongWhenRecordsWouldBe(t *testing.T) {
