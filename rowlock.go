@@ -161,6 +161,9 @@ var (
 	ErrConflict = holder.ErrConflict
 	// ErrUnavailable means that a shard cannot be reached now, or that the cluster is closed. Release the transaction, and try again.
 	ErrUnavailable = holder.ErrUnavailable
+	// ErrFull is an ErrUnavailable by which an overloaded client itself refuses a call: see WithBurst and WithMaxOpen.
+	// A retry would only add to the load, so pass the refusal on, as Run does.
+	ErrFull = holder.ErrFull
 	// ErrInvalid means that a call can never succeed as it is, such as one on a released transaction.
 	ErrInvalid = holder.ErrInvalid
 	// ErrYield asks a transaction to let go, because it waits for something long while others wait for it. It comes as

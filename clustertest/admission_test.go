@@ -34,6 +34,7 @@ func TestAClientRefusesNewTransactionsBeyondMaxOpen(t *testing.T) {
 	for _, txn := range []*rowlock.Txn{late, dropped, watched} {
 		tryLock(t, txn, table, x, rowlock.ErrUnavailable, 3)
 	}
+	tryLock(t, late, table, x, rowlock.ErrFull, 3)
 	attempts := 0
 	err := c.Run(soon(t), func(ctx context.Context, txn *rowlock.Txn) error {
 		attempts++
