@@ -11,8 +11,9 @@ import (
 // A Neighbour is a node that could relay for some owner, if it has the time.
 type Neighbour struct {
 	record.Owner
-	Owns bool
-	Load float64 // calls a second
+	Owns    bool
+	Load    float64 // calls a second
+	Crowded bool    // as in record.Burden. If it is light, that says that it relays for others
 }
 
 // lightShare is the most of an owner's load that another may have, and relay for it.
@@ -31,9 +32,12 @@ func Choose(neighbours []Neighbour, load float64) (chosen []record.Owner) {
 	}
 	slices.SortStableFunc(owners, func(a, b Neighbour) int { return cmp.Compare(a.Load, b.Load) })
 	// Most must be light. One that is the exception has lost its shards for being slow.
+	// Others' relays will do in any case. After a failover the busy owners can be the more, and the heir needs the same relays as they have.
 	standsOut := len(owners) > 0 && owners[len(owners)/2].Load < lightShare*load
-	for ; standsOut && len(chosen) < mostTrunks && len(owners) > 0 && owners[0].Load < lightShare*load; owners = owners[1:] {
-		chosen = append(chosen, owners[0].Owner)
+	for ; len(chosen) < mostTrunks && len(owners) > 0 && owners[0].Load < lightShare*load; owners = owners[1:] {
+		if standsOut || owners[0].Crowded {
+			chosen = append(chosen, owners[0].Owner)
+		}
 	}
 	return chosen[:min(len(chosen), 2*mostTrunks)]
 }

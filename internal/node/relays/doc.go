@@ -14,7 +14,8 @@
 //
 //  1. An owner that is crowded opens trunks to eight spare nodes for each of its cores, up to 32. Those own no shard, grant no lease
 //     and are neither draining nor sick. They are in its zone, so that another zone's loss breaks none of its links, and on other machines.
-//     If there are too few, it also uses owners that have a third of its load or less, if most do, and are not crowded themselves.
+//     If there are too few, it also uses owners that have a third of its load or less, and are not crowded themselves,
+//     if most are that light or if they relay for others. While it has too few it asks again, at first soon and then every 10 s.
 //  2. It invites each client to one relay, by a hash of the two. So owners that have the same relays send a client to the same one.
 //     A client gives up its link only once the relay has opened the new one, so one that cannot reach the relay loses nothing.
 //     One whose lease would not outlast the relay's silence stays where it is.

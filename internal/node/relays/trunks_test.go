@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.uber.org/goleak"
@@ -299,4 +300,34 @@ func TestClientsReturnToTheOwnerWhenTheirRelaysFallSilent(t *testing.T) {
 	defer r.paused.Unlock()
 	r.await("not all have dialled the owner", func() bool { return r.direct.Load() >= before+owners*clients })
 	r.wantNothingLost()
+}
+
+func TestAnOwnerWithTooFewRelaysAsksAgainSoonAndThenSeldom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Int64
+		k := &keeper{trunks: map[string]*trunk{}, Config: Config{
+			Log: slog.New(slog.DiscardHandler),
+			Spares: func(context.Context) ([]record.Owner, error) {
+				asked.Add(1)
+				return []record.Owner{{ID: "spare"}}, nil
+			},
+			Dial: func(context.Context, record.Owner, uint64) (*transport.Conn, error) {
+				return nil, errors.New("it has other work")
+			},
+		}}
+		asksIn := func(length time.Duration) int64 {
+			for range length / lookEvery {
+				k.adjust(t.Context(), trunksPerCore)
+				time.Sleep(lookEvery)
+			}
+			return asked.Swap(0)
+		}
+		if n := asksIn(time.Second); n < 3 {
+			t.Errorf("it asked %d times in the first second", n)
+		}
+		asksIn(time.Minute)
+		if n := asksIn(time.Minute); n != 6 {
+			t.Errorf("it asked %d times in the third minute", n)
+		}
+	})
 }
