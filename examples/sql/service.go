@@ -110,7 +110,11 @@ func (s *service) startLocks(ctx context.Context) error {
 		return err
 	}
 	// The store checks fences, so no commit needs time on the lease, and a lost lock node can be replaced in 0.1 s.
-	return exec.CommandContext(ctx, s.path("rowlock"), "lease", "80ms", "--addr", s.seeds).Run()
+	// The empty --certs overrides an operator's ROWLOCK_CERTS, since this cluster has no TLS.
+	if out, err := exec.CommandContext(ctx, s.path("rowlock"), "lease", "80ms", "--addr", s.seeds, "--certs=").CombinedOutput(); err != nil {
+		return fmt.Errorf("turning on the quick lease: %w\n%s", err, out)
+	}
+	return nil
 }
 
 type node struct {

@@ -38,6 +38,17 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// The manual has operators export ROWLOCK_CERTS, but the service's own cluster has no TLS.
+func TestStartsInAnOperatorsShell(t *testing.T) {
+	t.Setenv("ROWLOCK_CERTS", t.TempDir())
+	s, err := start(t.Context(), config{dir: t.TempDir(), fronts: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.stop)
+	s.connect(t, 0).want("select 1", "1")
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

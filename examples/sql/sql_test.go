@@ -50,6 +50,8 @@ func TestSavepointsAndFailedStatementsFreeTheirLocks(t *testing.T) {
 	b.want("select id from t for update skip locked", "2,3")
 	a.want("insert into t values (4,0,'d'),(5,0,'B')", "E1062")
 	b.want("insert into t values (4,4,'d')", "")
+	a.want("release savepoint s; rollback to s", "E1305")
+	a.want("release savepoint s", "E1305")
 	a.want("commit; select v from t", "0,0,0,4")
 }
 

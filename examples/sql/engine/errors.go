@@ -33,6 +33,11 @@ func mysqlError(err error) error {
 	return mysql.NewSQLError(number, state, "%v", err)
 }
 
+// go-mysql-server's own error for this has no number.
+func noSavepoint(name string) error {
+	return mysql.NewSQLError(1305, "42000", "SAVEPOINT %s does not exist", name)
+}
+
 func unsupported(what string) error {
 	return mysql.NewSQLError(1235, "42000", "this example does not support %s", what)
 }

@@ -168,7 +168,7 @@ func (s *session) RollbackToSavepoint(ctx *sql.Context, _ sql.Transaction, name 
 	t := s.current()
 	i := slices.IndexFunc(t.savepoints, named(name))
 	if i < 0 {
-		return sql.ErrSavepointDoesNotExist.New(name)
+		return noSavepoint(name)
 	}
 	t.savepoints, t.start = t.savepoints[:i+1], t.savepoints[i]
 	return t.rollbackTo(ctx, t.start)
@@ -178,7 +178,7 @@ func (s *session) ReleaseSavepoint(_ *sql.Context, _ sql.Transaction, name strin
 	t := s.current()
 	i := slices.IndexFunc(t.savepoints, named(name))
 	if i < 0 {
-		return sql.ErrSavepointDoesNotExist.New(name)
+		return noSavepoint(name)
 	}
 	t.savepoints = t.savepoints[:i]
 	return nil
