@@ -68,6 +68,7 @@ These entries were written for the present core.
 | --- | --- |
 | [a-sql-engine](a-sql-engine.md) | what a real SQL engine found, and what the library gained for it |
 | [the-manual](the-manual.md) | a plain contract for users, above exact rules for contributors |
+| [a-cold-start-from-the-manual](a-cold-start-from-the-manual.md) | where a reader of the manual alone stumbled, and a second store built from the guide for engines |
 | [shared-transactions](shared-transactions.md) | several processes lock for one transaction, and none trusts a rival's lock |
 | [past-waits](past-waits.md) | owners follow long waits by the clock, and charge each holder for its own share |
 | [slewed-clocks](slewed-clocks.md) | leases run on a clock that chrony does not slew |
