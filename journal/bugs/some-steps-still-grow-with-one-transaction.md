@@ -48,3 +48,5 @@ between two of them, a branch that has not been taken back would still stand in 
 **The new limit counts more than was first written.** A model-run test found that it counts a key in each mode, and held keys too while an earlier call is out, since the owner must keep those in case that call's end frees them. The step grows with them as well, so rule 11.3 was corrected, and the code was not changed.
 
 **Under [the adaptive budget](../adaptive-budget.md#the-steps-that-it-can-reach),** a transaction can reach the grant of up to 500,000 keys, which takes up to half a second if it upgrades them. A replacement over half of the keys is not made there. [Later figures](../bystanders-of-a-scattered-settlement.md#steps) are 6 to 8 ms for new keys, and 0.2 to 0.3 s for upgrades.
+
+**A huge call is now [drafted frame by frame](../drafts-of-a-huge-call.md),** so its grant is short unless its holding changes meanwhile. `TestTheGrantOfAHugeCallIsAShortStep` therefore grants another call before the last frame.

@@ -100,7 +100,7 @@ func (s *Store) absorb(h *Holding, c *Change) (changed bool) {
 
 // redundant returns the keys of r that an earlier call holds too. Whatever takes them from that call takes them from r's.
 func (s *Store) redundant(r *record) (l loss, any bool) {
-	if !r.doubled {
+	if gainsAll := r.added >= r.holding.gainsFrom && int(r.gain[r.mode.Index()]) == r.keys.len(); gainsAll || !r.doubled {
 		return l, false
 	}
 	s.keys = r.keys.appendTo(s.keys[:0])

@@ -98,34 +98,46 @@ func (s *Store) limitsFor(h *Holding, a *Ask) Limits {
 	return l
 }
 
-// straddled returns the strongest mode in which h has more keys than the least budget within the bounds of c, and as many outside its ranges.
+// straddled returns the strongest mode in which h has more keys than the least budget within the bounds of a coarsening, and as many outside its ranges.
 // It returns zero if there is none, or the budget is fixed.
-func (h *Holding) straddled(c cover, least int) keyspace.Mode {
-	if least == 0 || len(c) == 0 {
-		return 0
-	}
-	partly := c.modes() &^ coarseningCut(h, c).whole
+func (h *Holding) straddled(c *cut, least int) keyspace.Mode {
 	for _, mode := range strongestFirst {
-		if m := mode.Index(); partly.has(m) && int(h.tally.recorded[m]) > least {
-			bounds, _ := h.boundsIn(setOf(mode))
-			if h.hasOver(least, mode, nil, c.bounds()) && h.hasOver(least, mode, c, c.gapsIn(mode, bounds)...) {
-				return mode
+		m := mode.Index()
+		if least == 0 || !(c.cover.modes() &^ c.whole).has(m) || int(h.tally.recorded[m]) <= least {
+			continue
+		}
+		pack := h.pack(m)
+		room := func(sideOf func(*record, int) *side) int {
+			if pack == nil {
+				return least
 			}
+			return least - len(sideOf(pack, least).keys)
+		}
+		first := func() bool { return h.listsOver(room(c.insideOf), mode, nil, c.cover.bounds()) }
+		second := func() bool {
+			bounds, _ := h.boundsIn(setOf(mode))
+			return h.listsOver(room(c.leftOf), mode, c.cover, c.cover.gapsIn(mode, bounds)...)
+		}
+		if pack != nil && c.takesMostOf(pack) { // the smaller side mostly decides, and the plan needs just its keys
+			first, second = second, first
+		}
+		if first() && second() {
+			return mode
 		}
 	}
 	return 0
 }
 
-// hasOver reports whether h has over so many keys of a mode in some spans, apart from those that a cover absorbs.
-func (h *Holding) hasOver(most int, mode keyspace.Mode, but cover, spans ...keyspace.Range) bool {
+// listsOver reports whether the listed records of h have over so many keys of a mode in some spans, apart from those that a cover absorbs.
+func (h *Holding) listsOver(most int, mode keyspace.Mode, but cover, spans ...keyspace.Range) bool {
 	count := func(k keyspace.Key) bool {
 		if !but.absorbs(mode, only(k)) {
 			most--
 		}
 		return most >= 0
 	}
-	return slices.ContainsFunc(spans, func(span keyspace.Range) bool {
-		inside, countIn := Claim{Form: Explicit, Range: span}, func(r *record) bool { return r.keysIn(span, count) }
+	return most < 0 || slices.ContainsFunc(spans, func(span keyspace.Range) bool {
+		inside, countIn := Claim{Form: Explicit, Range: span}, func(r *record) bool { return r.keys.each(span, count) }
 		return !h.trees[run].meet(&inside, setOf(mode), nil, countIn) || !h.trees[hashed].meet(&inside, setOf(mode), nil, countIn)
 	})
 }
@@ -186,7 +198,11 @@ func (h *Holding) isUnbroken(mode keyspace.Mode, p *Plan) bool {
 			return false
 		}
 	}
-	return !h.hasOver(0, mode, nil, ranges...)
+	hasPacked := func(span keyspace.Range) bool {
+		r := h.pack(mode.Index())
+		return r != nil && !r.keysIn(span, func(keyspace.Key) bool { return false })
+	}
+	return !slices.ContainsFunc(ranges, hasPacked) && !h.listsOver(0, mode, nil, ranges...)
 }
 
 // mostRangesInRun bounds what each call costs. A holding with more stays exact, which blocks nobody.

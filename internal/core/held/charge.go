@@ -32,8 +32,12 @@ func tailBytes(keys []keyspace.Key) (n int64) {
 
 func rangeBytes(r keyspace.Range) int64 { return tailBytes([]keyspace.Key{r.Lo, r.Hi}) }
 
-func (r *record) cost() int64 {
-	bytes := recordBytes + 8*int64(cap(r.keys.words)) + keyBytes*int64(cap(r.keys.keys)) + tailBytes(r.keys.keys)
+// bytes leaves out the tails of the keys.
+func (l *keyList) bytes() int64 { return 8*int64(cap(l.words)) + keyBytes*int64(cap(l.keys)) }
+
+// cost is given the tailBytes of its keys.
+func (r *record) cost(tails int64) int64 {
+	bytes := recordBytes + r.keys.bytes() + tails
 	switch {
 	case r.place == ranged:
 		return bytes + nodeBytes + rangeBytes(r.span)
@@ -55,6 +59,9 @@ func costOfKeys(keys []keyspace.Key) int64 {
 func costOfWords(n int) int64 { return recordBytes + (8+hashedBytes)*int64(n) }
 
 func (c *Claim) cost() int64 {
+	if c.IsDrafted() {
+		return c.drafts.cost()
+	}
 	if c.Form == Keys {
 		return costOfKeys(c.Keys)
 	}

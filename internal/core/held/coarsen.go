@@ -86,8 +86,12 @@ func (l Limits) coverSize(room int) int {
 // It reports false if an adaptive budget forbids the replacement.
 func (s *Store) coarsen(h *Holding, a *Ask, p *Plan, limits Limits) (allowed bool) {
 	take := func(c cover) (straddled keyspace.Mode) {
-		if straddled = h.straddled(c, limits.Least); straddled == 0 {
-			s.planCover(h, a, p, c)
+		if len(c) == 0 {
+			return 0
+		}
+		taken := coarseningCut(h, c)
+		if straddled = h.straddled(&taken, limits.Least); straddled == 0 {
+			s.planCut(h, a, p, &taken)
 		}
 		return straddled
 	}
@@ -135,17 +139,14 @@ func (s *Store) cover(h *Holding, asked []Claim, most int, modes ...keyspace.Mod
 	return c
 }
 
-// planCover makes p take a cover, and what that leaves of a.
-func (s *Store) planCover(h *Holding, a *Ask, p *Plan, c cover) {
-	if len(c) == 0 {
-		return
-	}
-	taken := coarseningCut(h, c)
-	p.cover, p.tally = c, s.tallyAfter(h, &taken, taken.losses(h))
-	for _, r := range c {
+// planCut makes p take the cover of a coarsening, and what that leaves of a.
+func (s *Store) planCut(h *Holding, a *Ask, p *Plan, taken *cut) {
+	taken.counted = new(s.count(h, taken))
+	p.cover, p.taken, p.tally = taken.cover, taken, taken.counted.tally
+	for _, r := range p.cover {
 		p.tally.addRanges(r.mode, Coarsened, len(r.ranges))
 	}
-	s.sift(h, a, p, &taken)
+	s.sift(h, a, p, taken)
 }
 
 // appendNeed needs the ranges of c, but for the parts that h has coarsened already in the same mode.

@@ -19,6 +19,24 @@ type cut struct {
 	final       bool           // it is being carried out, and not just planned
 	outlived    int64          // the keys that it has taken, and that count for now by another record: see weight.go
 	mayGoFrom   uint64         // the first call that can be undone while the range stays
+
+	// It keeps what it has found, so that a change need not repeat its count, nor a grant its plan.
+	counted      *count
+	inside, left [keyspace.NumModes]*side
+}
+
+// A count is what a cut takes from listed records, and the tally that it leaves.
+type count struct {
+	losses []loss
+	tally  tally
+}
+
+func (s *Store) count(h *Holding, c *cut) count {
+	if c.counted != nil {
+		return *c.counted
+	}
+	losses := c.losses(h)
+	return count{losses, s.tallyAfter(h, c, losses)}
 }
 
 func coarseningCut(h *Holding, c cover) cut {
@@ -148,8 +166,8 @@ func (c *cut) split(r *record) (l loss, any bool) {
 func (c *cut) candidates(h *Holding, visit func(*record)) {
 	if len(c.keys) > 0 {
 		seen := map[*record]bool{}
-		h.meetKeys(c.keys, allModes, func(r *record, _ int) step {
-			if c.first <= r.call && r.call <= c.last && !r.packed && !seen[r] {
+		h.meetKeysBut(allModes, c.keys, allModes, func(r *record, _ int) step {
+			if c.first <= r.call && r.call <= c.last && !seen[r] {
 				seen[r] = true
 				visit(r)
 			}
@@ -190,12 +208,13 @@ func (s *Store) cut(h *Holding, c *cut) bool {
 	if c.rollsBackPacks(h) {
 		return s.rollBackPacks(h, c)
 	}
-	losses := c.losses(h)
+	c.final = true
+	after := s.count(h, c)
+	losses := after.losses
 	for _, l := range losses {
 		s.looks += l.record.looksToLose(l.record.keys.len() - len(l.rest))
 	}
-	c.final = true
-	if h.tally = s.tallyAfter(h, c, losses); c.coarsens {
+	if h.tally = after.tally; c.coarsens {
 		h.gainsFrom = h.changes
 	}
 	s.remove(h, losses)

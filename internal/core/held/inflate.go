@@ -74,7 +74,11 @@ func (s *Store) inflateInTheWay(table *Table, c *Claim, yield func(*Holding) boo
 		return t.Table != table || !t.conflicts(c) || yield(s.Inflate(s.FindThin(t.ID)).Holding(table.ID))
 	}
 	unknown, span := c.Form != Keys, c.Range // some are in the way whose slots the filter does not tell
-	for _, k := range c.Keys {
+	keys := c.Keys
+	if len(keys) > max(s.sizes.record, 16*len(table.thin)) { // it is quicker to look for the few among the many
+		keys, unknown, span = nil, true, boundsOf(keys)
+	}
+	for _, k := range keys {
 		switch slot, count := s.thin.filter.find(table.hash(k), against[c.Mode]); {
 		case count > 1:
 			unknown, span = true, boundsOf(c.Keys)
@@ -100,8 +104,5 @@ func (t *Thin) conflicts(c *Claim) bool {
 		_, found := t.keys.firstIn(c.Range)
 		return found
 	}
-	for range t.keys.common(c.Keys) {
-		return true
-	}
-	return false
+	return t.keys.hasAny(c.Keys)
 }

@@ -134,6 +134,14 @@ func (l *keyList) common(keys []keyspace.Key) iter.Seq[int] {
 	}
 }
 
+// hasAny reports whether l has one of the ascending keys.
+func (l *keyList) hasAny(keys []keyspace.Key) bool {
+	for range l.common(keys) {
+		return true
+	}
+	return false
+}
+
 // Lists that lie apart, or one in a gap of the other, need fewer leaps than this.
 const scatteredAfter = 3
 

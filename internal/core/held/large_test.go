@@ -104,13 +104,104 @@ func TestLargeRangesAbsorbInStepsThatDoNotGrowWithTheKeys(t *testing.T) {
 	})
 }
 
-// TestTheGrantOfAHugeCallIsAShortStep, in package sim, runs this.
+func TestLargeCallIsGrantedWithoutALookAtEachKey(t *testing.T) {
+	const n = 200_000
+	ownCall := func(r *rig, h *Holding, keys ...keyspace.Key) (call uint64) {
+		r.calls++
+		other, plan := Ask{Call: r.calls, Floor: r.ask.Call, Claims: []Claim{{Mode: exclusive, Keys: keys}}}, new(Plan)
+		r.Prepare(h, &other)
+		r.Plan(h, &other, plan)
+		r.Grant(h, &other, plan, 1)
+		return other.Call
+	}
+	// These come before the last frame. The call has every fourth account.
+	for name, meanwhile := range map[string]func(r *rig, h *Holding, others *rig) (moreKeys int){
+		"nothing": func(*rig, *Holding, *rig) int { return 0 },
+		"another call of its own": func(r *rig, h *Holding, _ *rig) int {
+			ownCall(r, h, account(1), account(4), account(4*n-4))
+			return 1
+		},
+		"one that fails": func(r *rig, h *Holding, _ *rig) int {
+			call := ownCall(r, h, account(1), account(4), account(4*n-4))
+			r.Undo(h, call, call, nil)
+			return 0
+		},
+		"a holder of one of its keys": func(r *rig, h *Holding, others *rig) int {
+			b := others.Begin()
+			expect(t, others.lock(b, keyspace.KeyShare, account(n)), Fits)
+			work := meter.Count(func() {
+				r.Plan(h, &r.ask, &r.plan)
+				_, first := r.FirstConflict(h, r.plan.Need)
+				_, own := b.Holding(testTable).FirstInTheWay(r.plan.Need)
+				must(t, first == own && first.Keys == only(account(n)), "%+v and %+v are in its way", first, own)
+			})
+			must(t, work <= meter.Bound, "the search does %d units of work", work)
+			others.Release(b)
+			return 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			meteredBothWays(t, func(t *testing.T, newRig rigMaker) {
+				r, keys := newRig(plenty, Limits{Budget: mostEntries}), scatteredAccounts(n)
+				r.config.Changed = func(_ *Branch, c *Change) { c.Encode() }
+				b, others, large := r.Begin(), &rig{Store: r.Store}, r.Begin()
+				b.Mirrored = true
+				r.lockInCalls(t, b, shared, keys[:n/2])
+				for i := 0; i < n; i += 4 {
+					expect(t, others.lock(large, exclusive, account(4*i+2)), Fits)
+				}
+				keyspace.Sort(keys)
+				h, _ := r.begin(b, testTable)
+				for i, frame := range slices.Collect(slices.Chunk(keys[:n-2000], 2000)) {
+					r.Stage(h, &r.ask, []keyspace.Mode{exclusive, keyspace.NoKeyUpdate}[i/50], frame)
+				}
+				want := n + meanwhile(r, h, others)
+				r.Stage(h, &r.ask, keyspace.NoKeyUpdate, keys[n-2000:])
+				work := meter.Count(func() { expect(t, r.finish(h), Fits) })
+				must(t, work <= meter.Bound && h.Entries() == want, "the grant does %d units of work, and leaves %d entries", work, h.Entries())
+			})
+		})
+	}
+}
+
+func TestLargeCallIsFoldedWithoutALookAtEachKey(t *testing.T) {
+	const n = 100_000
+	metered(t, func() {
+		r, keys := newRig(plenty, Limits{Budget: n}), scatteredAccounts(n+100)
+		b := r.Begin()
+		r.lockInCalls(t, b, shared, keys[:n/2])
+		keyspace.Sort(keys)
+		h, _ := r.begin(b, testTable)
+		for frame := range slices.Chunk(keys[:n], 2000) {
+			r.Stage(h, &r.ask, exclusive, frame)
+		}
+		work := meter.Count(func() { r.Stage(h, &r.ask, exclusive, keys[n:]) })
+		expect(t, r.finish(h), Fits)
+		must(t, work <= meter.Bound && b.Weight() == n+100, "the frame does %d units of work, and the call weighs %d", work, b.Weight())
+	})
+}
+
+func TestLargeCallBeginsTheNextWithoutALookAtEachKey(t *testing.T) {
+	const n = 200_000
+	meteredBothWays(t, func(t *testing.T, newRig rigMaker) {
+		r := newRig(plenty, Limits{Budget: mostEntries})
+		b := r.Begin()
+		expect(t, r.lockInFrames(b, shared, n, 2), Fits)
+		expect(t, r.lockInFrames(b, exclusive, n, 2), Fits)
+		work := meter.Count(func() { r.begin(b, testTable) })
+		must(t, work <= meter.Bound, "it begins with %d units of work", work)
+	})
+}
+
+// TestTheGrantOfAHugeCallIsAShortStep, in package sim, runs this. The call names each key in two modes.
 func TestTheLastFrameOfAHugeCallLooksAtFewKeys(t *testing.T) {
 	metered(t, func() {
 		r := newRig(plenty, Limits{Budget: mostEntries})
 		h, _ := r.begin(r.Begin(), testTable)
-		for frame := range slices.Chunk(keysFrom(0, 1_000_000, 1), 2000) {
-			r.Stage(h, &r.ask, exclusive, frame)
+		for _, mode := range []keyspace.Mode{exclusive, shared} {
+			for frame := range slices.Chunk(keysFrom(0, 250_000, 1), 2000) {
+				r.Stage(h, &r.ask, mode, frame)
+			}
 		}
 		work := meter.Count(func() { expect(t, r.finish(h), Fits) })
 		must(t, work <= meter.Bound, "the grant does %d units of work", work)

@@ -2,6 +2,7 @@ package held
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -96,7 +97,7 @@ func (m *model) newStore() *Store {
 		Memory: NewMemory(1 << 30), Limits: func(keyspace.Table) Limits { return m.limits },
 		Seed: rapid.Uint64().Draw(m.t, "seed"), Slice: pick(m, 1, 20, 0),
 	})
-	s.sizes = sizes{run: pick(m, 1, 3, 64), record: pick(m, 2, 5, maxRecordKeys), staged: pick(m, 2, 100), call: pick(m, 100, 4), looks: pick(m, mostLooks, 1, 40, 400), pack: pick(m, 1, 1, 4, 1000, defaultPackAbove)}
+	s.sizes = sizes{run: pick(m, 1, 3, 64), record: pick(m, 2, 5, maxRecordKeys), staged: pick(m, 2, 100), draft: pick(m, 0, 0, 2), call: pick(m, 100, 4), looks: pick(m, mostLooks, 1, 40, 400), pack: pick(m, 1, 1, 4, 1000, defaultPackAbove)}
 	return s
 }
 
@@ -119,7 +120,7 @@ func (m *model) keys() []keyspace.Key {
 
 func (m *model) replay(s *Store, b *Branch, c *Change) {
 	var read Change
-	must(m.t, read.Read(c.Append(nil)) == nil, "%+v cannot be read", c)
+	must(m.t, read.Read(c.Encode()) == nil, "%+v cannot be read", c)
 	h, _, _, _ := s.Open(b, read.Table())
 	must(m.t, s.Apply(h, &read, 1) == Fits, "%+v cannot be applied", c)
 }
@@ -463,7 +464,7 @@ func (m *model) check(*rapid.T) {
 		m.compare("the standby", x.copy, x.naive)
 		branches, copies = append(branches, x.branch), append(copies, x.copy)
 		for _, c := range x.waiting {
-			charged += c.ask.kept.bytes
+			charged += c.ask.kept.bytes + m.checkDrafts(c)
 		}
 		for _, h := range x.branch.Holdings() {
 			m.checkInspection(h, x.naive[h.Table.ID])
@@ -471,6 +472,30 @@ func (m *model) check(*rapid.T) {
 	}
 	checkStore(m.t, m.store, branches, charged)
 	checkStore(m.t, m.standby, copies, 0)
+}
+
+// checkDrafts requires that they change neither a plan nor what is in its way, and returns their bytes.
+func (m *model) checkDrafts(c *modelCall) (bytes int64) {
+	plain := c.ask
+	plain.Claims = slices.Clone(plain.Claims)
+	for i := range plain.Claims {
+		if claim := &plain.Claims[i]; claim.IsDrafted() {
+			bytes, claim.drafts = bytes+claim.drafts.bytes, nil
+		}
+	}
+	outcome := func(a *Ask) (tally, []item, map[Lock]bool) {
+		p, locks := Plan{tally: c.holding.tally}, map[Lock]bool{}
+		m.store.sift(c.holding, a, &p, nil)
+		m.store.Conflicts(c.holding, p.adds, func(_ *Claim, l Lock) bool { locks[l] = true; return true })
+		return p.tally, itemsOf(p.adds, 0, 0), locks
+	}
+	if bytes > 0 {
+		tally, adds, locks := outcome(&c.ask)
+		wantTally, wantAdds, wantLocks := outcome(&plain)
+		must(m.t, tally == wantTally && slices.Equal(adds, wantAdds), "drafts add %v and count %+v, and not %v and %+v", adds, tally, wantAdds, wantTally)
+		must(m.t, maps.Equal(locks, wantLocks), "drafts find %v, and not %v", locks, wantLocks)
+	}
+	return bytes
 }
 
 func (m *model) checkInspection(h *Holding, n naive) {

@@ -22,6 +22,9 @@ var (
 	covering = relate(func(a, b keyspace.Mode) bool { return b.Covers(a) })
 )
 
+// atLeast has for each mode itself and the stronger ones.
+var atLeast = relate(func(a, b keyspace.Mode) bool { return stronger(b, a) == b })
+
 func relate(related func(a, b keyspace.Mode) bool) (sets [keyspace.NumModes + 1]modeSet) {
 	for _, a := range keyspace.Modes {
 		for _, b := range keyspace.Modes {

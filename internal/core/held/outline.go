@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"rowlock/internal/core/heap"
 	"rowlock/internal/core/keyspace"
 )
 
@@ -60,26 +61,48 @@ func (o *outline) addPack(r *record) {
 		return
 	}
 	var measure ruler
-	pieces, widths := []keyspace.Range{r.span}, []gap{measure.across(r.span)}
-	cut := func(i int, at keyspace.Key) {
+	cut := func(span keyspace.Range, at keyspace.Key) (below, above keyspace.Range) {
 		gap := r.tree().Around(at)
-		below, above := keyspace.Range{Lo: pieces[i].Lo, Hi: gap.Lo}, keyspace.Range{Lo: gap.Hi, Hi: pieces[i].Hi}
-		pieces, widths = slices.Replace(pieces, i, i+1, below, above), slices.Replace(widths, i, i+1, measure.across(below), measure.across(above))
+		return keyspace.Range{Lo: span.Lo, Hi: gap.Lo}, keyspace.Range{Lo: gap.Hi, Hi: span.Hi}
 	}
+	spans := []keyspace.Range{r.span}
 	eachKeyAgainst(r.holding, o.mode, r.span, func(k keyspace.Key) bool {
-		if i := sort.Search(len(pieces), func(i int) bool { return k.Less(pieces[i].Hi) }); i < len(pieces) && pieces[i].Lo.Less(k) {
-			cut(i, k)
+		if i := sort.Search(len(spans), func(i int) bool { return k.Less(spans[i].Hi) }); i < len(spans) && spans[i].Lo.Less(k) {
+			below, above := cut(spans[i], k)
+			spans = slices.Replace(spans, i, i+1, below, above)
 		}
-		return len(pieces) <= o.most/2
+		return len(spans) <= o.most/2
 	})
-	for len(pieces) < o.most {
-		i := slices.Index(widths, slices.MinFunc(widths, widestFirst))
-		if widths[i] == noGap {
-			break
-		}
-		cut(i, measure.middle(pieces[i].Lo, pieces[i].Hi))
+	pieces := make(heap.Heap[piece, widestPiece], 0, o.most)
+	add := func(span keyspace.Range) { pieces.Push(piece{span, measure.across(span)}) }
+	for _, span := range spans {
+		add(span)
 	}
-	o.spans = append(o.spans, pieces...)
+	for len(pieces) < o.most && pieces[0].width != noGap {
+		widest := pieces[0].span
+		below, above := cut(widest, measure.middle(widest.Lo, widest.Hi))
+		pieces[0] = piece{below, measure.across(below)}
+		pieces.Fix(1)
+		add(above)
+	}
+	for _, p := range pieces {
+		o.spans = append(o.spans, p.span)
+	}
+}
+
+type piece struct {
+	span  keyspace.Range
+	width gap
+}
+
+// widestPiece prefers the lower of equal ones.
+type widestPiece struct{}
+
+func (widestPiece) Moved(piece, int) {}
+
+func (widestPiece) Less(a, b piece) bool {
+	order := widestFirst(a.width, b.width)
+	return order < 0 || order == 0 && a.span.Lo.Less(b.span.Lo)
 }
 
 func (o *outline) addClaims(claims []Claim) {

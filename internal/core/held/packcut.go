@@ -50,10 +50,13 @@ func (c *cut) packedLosses(r *record) iter.Seq2[[]keyspace.Key, []uint64] {
 		if !r.holding.mayHavePacked(rd.first) || len(c.cover) > 0 && !c.cover.modes().has(r.mode.Index()) {
 			return
 		}
-		for i, call := range rd.tree.Find(c.keys) {
-			rd.keys, rd.calls = append(rd.keys, c.keys[i]), append(rd.calls, call)
+		if c.coarsens || len(c.keys) > 0 { // its count and its change need the same few thousand keys
+			inside := c.insideOf(r, r.holding.store.sizes.pack)
+			if rd.keys, rd.calls, rd.done = slices.Clone(inside.keys), slices.Clone(inside.calls), len(inside.unread) == 0; !rd.done {
+				rd.left = inside.unread[0]
+			}
 		}
-		for rd.done = len(c.keys) > 0; len(rd.keys) > 0 || rd.next(r.holding.store.sizes.record); rd.keys = rd.keys[:0] {
+		for ; len(rd.keys) > 0 || rd.next(r.holding.store.sizes.record); rd.keys = rd.keys[:0] {
 			n := 0
 			for i, k := range rd.keys {
 				if r.call = rd.calls[i]; c.takes(r, only(k)) {
@@ -81,16 +84,50 @@ func (c *cut) takesMostOf(r *record) bool {
 	return 3*left < len(sample)
 }
 
-// leftOf returns the keys of the pack r that a coarsening leaves, and their calls.
-func (c *cut) leftOf(r *record) (keys []keyspace.Key, calls []uint64) {
-	for _, gap := range c.cover.gapsIn(r.mode, r.span) {
-		for k, call := range r.tree().Scan(gap, 0, math.MaxUint64) {
-			if !c.cover.absorbs(r.mode, only(k)) {
-				keys, calls = append(keys, k), append(calls, call)
+// A side is the keys of a pack that a cut names or has within its bounds, or else those that it leaves, as far as they have been read.
+type side struct {
+	keys   []keyspace.Key
+	calls  []uint64
+	unread []keyspace.Range
+	but    cover // it leaves out the keys that this absorbs
+}
+
+// insideOf is for a coarsening, or a cut of keys. It has read all, or over so many keys.
+func (c *cut) insideOf(r *record, most int) *side {
+	m := r.mode.Index()
+	if c.inside[m] == nil {
+		d := new(side)
+		for i, call := range r.tree().Find(c.keys) {
+			d.keys, d.calls = append(d.keys, c.keys[i]), append(d.calls, call)
+		}
+		if c.inside[m] = d; c.coarsens {
+			d.unread = []keyspace.Range{c.cover.bounds()}
+		}
+	}
+	return c.inside[m].read(r, most)
+}
+
+// leftOf is like insideOf.
+func (c *cut) leftOf(r *record, most int) *side {
+	if m := r.mode.Index(); c.left[m] == nil {
+		c.left[m] = &side{unread: c.cover.gapsIn(r.mode, r.span), but: c.cover}
+	}
+	return c.left[r.mode.Index()].read(r, most)
+}
+
+func (d *side) read(r *record, most int) *side {
+	for ; len(d.unread) > 0; d.unread = d.unread[1:] {
+		for k, call := range r.tree().Scan(d.unread[0], 0, math.MaxUint64) {
+			if len(d.keys) > most {
+				d.unread[0].Lo = k
+				return d
+			}
+			if !d.but.absorbs(r.mode, only(k)) {
+				d.keys, d.calls = append(d.keys, k), append(d.calls, call)
 			}
 		}
 	}
-	return keys, calls
+	return d
 }
 
 // uncountPacked takes off t what c takes from the pack r. It reports whether it has counted all keys in that mode anew.
@@ -98,7 +135,7 @@ func (s *Store) uncountPacked(t *tally, c *cut, r *record) (anew bool) {
 	h, m := r.holding, r.mode.Index()
 	if c.takesMostOf(r) {
 		entries, _ := h.packing.set.Count(r.mode)
-		left, _ := c.leftOf(r)
+		left := c.leftOf(r, math.MaxInt).keys
 		t.recorded[m] -= int32(entries - len(left))
 		t.count(r.mode, s.countLeft(h, c, r.mode)+r.countAmong(left)-int(t.keys[m]))
 		return true
@@ -116,7 +153,15 @@ func (s *Store) uncountPacked(t *tally, c *cut, r *record) (anew bool) {
 
 // cutPacks carries out c on the packs of h, once that has been counted. It reports whether they have lost anything.
 func (s *Store) cutPacks(h *Holding, c *cut) (any bool) {
-	set := h.packing.set
+	set, partly := h.packing.set, []keyspace.Mode(nil)
+	for r := range h.eachPack {
+		if !c.whole.has(r.mode.Index()) {
+			partly = append(partly, r.mode)
+		}
+	}
+	if len(partly) == 1 {
+		set.ClearOthers(partly[0])
+	}
 	for r := range h.eachPack { // the weakest first, as Set.Clear needs
 		if c.whole.has(r.mode.Index()) {
 			set.Clear(r.mode)
@@ -124,12 +169,8 @@ func (s *Store) cutPacks(h *Holding, c *cut) (any bool) {
 			continue
 		}
 		if c.takesMostOf(r) {
-			keys, calls := c.leftOf(r)
-			set.Delete(r.mode, keys, calls)
-			set.Clear(r.mode)
-			for i := range keys {
-				set.Insert(r.mode, keys[i:i+1], calls[i])
-			}
+			left := c.leftOf(r, math.MaxInt)
+			set.KeepOnly(r.mode, left.keys, left.calls)
 			any = true
 			continue
 		}

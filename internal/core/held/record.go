@@ -128,14 +128,20 @@ func (s *Store) newRecord(h *Holding, c *Change, now clock.Time) *record {
 	r.dead, r.doubled, r.piled, r.returned = false, false, false, false
 	r.form, r.mode, r.call, r.savepoint, r.absorbed, r.since = c.form, c.mode, c.first, c.savepoint, c.weight, now
 	r.span, r.serial, r.place = boundsOf(c.keys), s.random(), ranged
-	if c.form == Keys {
+	var tails int64
+	if c.draft != nil {
+		r.keys, tails = c.draft.keys, c.draft.tails
+	} else if c.form == Keys {
 		r.keys.set(c.keys)
+		tails = tailBytes(r.keys.keys)
+	}
+	if c.form == Keys {
 		s.choosePlace(r)
 	}
 	if len(r.keys.keys) > 0 {
 		h.nonIntegers |= setOf(r.mode)
 	}
-	r.bytes = int32(r.cost())
+	r.bytes = int32(r.cost(tails))
 	h.bytes += int64(r.bytes)
 	s.spend(int64(r.bytes))
 	s.index(r)
@@ -318,7 +324,7 @@ func (s *Store) replaceKeys(r *record, gone []keyspace.Key, rest keyList, absorb
 	if r.piled {
 		s.unhashed = append(s.unhashed, fresh)
 	}
-	h.records[h.position(r)], fresh.bytes = fresh, int32(fresh.cost())
+	h.records[h.position(r)], fresh.bytes = fresh, int32(fresh.cost(tailBytes(fresh.keys.keys)))
 	s.points.records.set(r.id, fresh)
 	fresh.enterTrees()
 	h.bytes -= int64(r.bytes - fresh.bytes)

@@ -11,6 +11,53 @@ import (
 // The gains of a holding add up to its count, and the last calls take theirs with them.
 type gain [keyspace.NumModes]int32
 
+func (g *gain) add(o gain, times int32) {
+	for i := range g {
+		g[i] += times * o[i]
+	}
+}
+
+// A meeting is what the keys of a new record find in their holding.
+type meeting struct {
+	gain        gain           // given all records, those of later calls too
+	overtaken   []keyspace.Key // the keys that a later call has a record of
+	ofOvertaken gain           // their part of the gain
+	settled     int            // the keys that a call below the floor has a record of
+	latest      uint64         // the last of the other calls whose record has counted
+	doubled     bool           // the holding has another record of one of the keys
+}
+
+// meet marks the records of h that have any of the keys as doubled. It looks up none if they are fresh.
+func (s *Store) meet(h *Holding, mode keyspace.Mode, call, floor uint64, keys []keyspace.Key, fresh bool) (m meeting) {
+	var has []possession
+	var all, overtaken tally
+	if all.count(mode, len(keys)); !fresh {
+		h.meetKeys(keys, allModes, func(o *record, i int) step {
+			if has == nil {
+				has = s.blankPossessions(len(keys))
+			}
+			key := &has[i]
+			key.exact, key.overtaken, key.settled, o.doubled = stronger(key.exact, o.mode), key.overtaken || o.call > call, key.settled || o.call < floor, true
+			if o.call <= call {
+				m.latest = max(m.latest, o.call)
+			}
+			return nextMode
+		})
+	}
+	for i, key := range has {
+		if all.countOnce(mode, key.exact); key.settled {
+			m.settled++
+		}
+		if key.overtaken {
+			overtaken.count(mode, 1)
+			overtaken.countOnce(mode, key.exact)
+			m.overtaken = append(m.overtaken, keys[i])
+		}
+	}
+	m.gain, m.ofOvertaken, m.doubled = all.keys, overtaken.keys, has != nil
+	return m
+}
+
 // A mention is a record of one key, or with a nil record none. It keeps the call, which a pack shows only until its next search.
 type mention struct {
 	*record
@@ -70,7 +117,7 @@ func (h *Holding) findFirsts(buf []firsts, keys []keyspace.Key, counts func(r *r
 
 func everyRecord(*record, int) bool { return true }
 
-// shareGains is for a new record, some of whose keys a later call has been granted already.
+// shareGains is for those keys of a new record that a later call has been granted already. Its gain must leave them out so far.
 func (r *record) shareGains(keys []keyspace.Key) {
 	for _, f := range r.holding.findFirsts(nil, keys, func(o *record, _ int) bool { return o != r }) {
 		if first := &f[r.mode.Index()]; first.record == nil || r.mention().precedes(*first) {
@@ -143,16 +190,22 @@ func (s *Store) countLeft(h *Holding, c *cut, mode keyspace.Mode) (n int) {
 	return n
 }
 
-// countAmong returns how many of some keys of r count by that record.
+// countAmong returns how many of some keys of r count by that record, for a coarsening. That takes all of a key's records in a mode, or none.
+// So any of them can be the one, and it is the pack, which then need not be searched for its own keys.
 func (r *record) countAmong(keys []keyspace.Key) (n int) {
-	if !r.doubled {
-		return len(keys)
+	if n = len(keys); !r.doubled {
+		return n
 	}
-	for _, f := range r.holding.findFirsts(nil, keys, everyRecord) {
-		if f[r.mode.Index()].record == r && f.strongest(nil) == r.mode {
-			n++
+	rivals, has := atLeast[r.mode], r.holding.store.blankPossessions(n)
+	if r.packed {
+		rivals &^= setOf(r.mode)
+	}
+	r.holding.meetKeys(keys, rivals, func(o *record, i int) step {
+		if has[i].exact == 0 && (o.mode != r.mode || o.packed || o.mention().precedes(r.mention())) {
+			has[i].exact, n = o.mode, n-1
 		}
-	}
+		return nextMode
+	})
 	return n
 }
 
@@ -166,6 +219,10 @@ func (s *Store) uncountDoubles(t *tally, c *cut, mode keyspace.Mode, losses []lo
 		}
 		if s.keys = append(s.keys[:0], l.gone...); len(l.gone) == 0 {
 			s.keys = r.keys.appendTo(s.keys)
+		}
+		if c.coarsens {
+			t.count(mode, -r.countAmong(s.keys))
+			continue
 		}
 		before = r.holding.findFirsts(before, s.keys, everyRecord)
 		keys := s.keys[:0]

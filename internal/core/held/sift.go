@@ -14,6 +14,8 @@ func (s *Store) sift(h *Holding, a *Ask, p *Plan, taken *cut) (inRanges int64) {
 		for i := range a.Claims {
 			switch c := &a.Claims[i]; {
 			case c.Mode != mode:
+			case c.IsDrafted() && taken == nil:
+				p.siftDrafted(c)
 			case c.Form == Keys:
 				inRanges += s.siftKeys(h, a, c, p, taken)
 			case h.owns(c, a) || p.cover.absorbs(mode, c.Range):
@@ -58,6 +60,8 @@ func (s *Store) siftKeys(h *Holding, a *Ask, c *Claim, p *Plan, taken *cut) (inR
 type possession struct {
 	exact keyspace.Mode // the strongest mode in which it has a record of the key itself, or zero
 	hold  hold
+
+	overtaken, settled bool // as in meeting, and only for Store.meet
 }
 
 // A hold says whether a call can rely on having a key in the mode that it asks for.
@@ -81,7 +85,7 @@ func (s *Store) possessions(h *Holding, c *Claim, a *Ask, earlier []Claim, taken
 			has = s.blankPossessions(len(c.Keys))
 		}
 		for i := from; i < to; i++ {
-			has[i] = possession{stronger(has[i].exact, exact), max(has[i].hold, hold)}
+			has[i] = possession{exact: stronger(has[i].exact, exact), hold: max(has[i].hold, hold)}
 		}
 	}
 	unknown := c.Keys

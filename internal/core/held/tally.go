@@ -85,6 +85,15 @@ func (t *tally) addKeys(mode keyspace.Mode, n int) {
 	t.recorded[mode.Index()] += int32(n)
 }
 
+// addGain counts records of n keys, of which the holding may have some already.
+func (t *tally) addGain(mode keyspace.Mode, n int, g gain) {
+	t.recorded[mode.Index()] += int32(n)
+	for i, more := range g {
+		t.keys[i] += more
+		t.all += more
+	}
+}
+
 // countOnce corrects addKeys for a key that the holding has already, in the mode had, unless that is zero.
 func (t *tally) countOnce(mode, had keyspace.Mode) {
 	if had != 0 {

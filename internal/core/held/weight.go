@@ -36,14 +36,38 @@ func (s *Store) absorbedBesideExclusive(h *Holding, a *Ask, p *Plan) (n int64) {
 		return true
 	})
 	if r := h.pack(x.Index()); r != nil && r.doubled {
-		inside := absorbingCut(x, p.cover.bounds(), 0)
-		for keys := range inside.packedLosses(r) {
-			count(&keyList{keys: keys}, r, false)
-		}
+		n += s.packedBesideWeaker(r, p.cover)
 	}
 	for _, c := range p.adds {
 		if c.Mode == x {
 			count(&keyList{keys: c.Keys}, nil, false)
+		}
+	}
+	return n
+}
+
+// packedBesideWeaker counts the keys of an exclusive pack that have a weaker record, and lie in a replacement of NoKeyUpdate.
+// That covers all of its own mode's pack, and the set knows how many keys the two have in common. So it need not search there for each.
+func (s *Store) packedBesideWeaker(r *record, c cover) (n int64) {
+	h := r.holding
+	entries, keys := h.packing.set.Count(keyspace.NoKeyUpdate)
+	n = int64(entries - keys)
+	inside := absorbingCut(r.mode, c.bounds(), 0)
+	for keys := range inside.packedLosses(r) {
+		has := s.blankPossessions(len(keys))
+		h.meetKeysBut(setOf(keyspace.NoKeyUpdate), keys, allModes&^setOf(r.mode), func(o *record, i int) step {
+			has[i].exact = o.mode
+			return nextMode
+		})
+		s.keys = s.keys[:0]
+		for i, k := range keys {
+			if has[i].exact != 0 && c.absorbs(keyspace.NoKeyUpdate, only(k)) {
+				s.keys = append(s.keys, k)
+			}
+		}
+		n += int64(len(s.keys))
+		for range h.packing.set.In(keyspace.NoKeyUpdate).Find(s.keys) {
+			n--
 		}
 	}
 	return n

@@ -74,7 +74,7 @@ func meetingLock(c *held.Claim, l *held.Lock) keyspace.Range {
 }
 
 func sameClaim(a, b held.Claim) bool {
-	return a.Form == b.Form && a.Mode == b.Mode && slices.Equal(a.Keys, b.Keys) && (a.Form == held.Keys || a.Range == b.Range)
+	return a.Form == b.Form && a.Mode == b.Mode && held.SameKeys(a.Keys, b.Keys) && (a.Form == held.Keys || a.Range == b.Range)
 }
 
 func hasForm(need []held.Claim, form held.Form) bool {

@@ -87,7 +87,7 @@ func sized[T any](list []T, n int) []T {
 // asked returns the keys of c as w keeps them, if it asks for just those.
 func (w *Wait) asked(c *held.Claim) []keyspace.Key {
 	for _, a := range w.ask.Claims {
-		if slices.Equal(a.Keys, c.Keys) {
+		if held.SameKeys(a.Keys, c.Keys) {
 			return a.Keys
 		}
 	}

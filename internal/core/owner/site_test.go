@@ -16,6 +16,7 @@ type site struct {
 	record Record
 	noEtcd bool // writes fail
 	mail   []letter
+	actor  *node // of the latest step
 
 	holders   []string // of the record's mark
 	noKeepers bool     // nothing is saved
@@ -122,11 +123,12 @@ func (s *site) failover() {
 func (s *site) step() bool {
 	if i := slices.IndexFunc(s.mail, func(l letter) bool { return !l.to.stopped }); i >= 0 {
 		l := s.mail[i]
-		s.mail = slices.Delete(s.mail, i, i+1)
+		s.mail, s.actor = slices.Delete(s.mail, i, i+1), l.to
 		s.deliver(l)
 		return true
 	}
 	for _, n := range s.nodes {
+		s.actor = n
 		switch due := n.Due(); {
 		case n.stopped:
 			continue

@@ -213,3 +213,17 @@ func TestThinGrantsLastAsLongAsTheLeaseOfAClosedSession(t *testing.T) {
 	}
 	r.wantNothingLeft()
 }
+
+func TestAHugeCallWaitsForAThinGrantOfOneOfItsKeys(t *testing.T) {
+	const frames, size = 3, 2000
+	r := newRig(t, Config{})
+	p := withBudget(r, 10_000).connect(1)
+	p.ok(lockOf(1, 1, -1, 3000))
+	p.ok(lockOf(2, 1, -2, frames*size))
+	r.wantThin(2)
+	for n := range frames {
+		p.waits(with(lockOf(3, 1, span(size*int64(n), size)...), func(q *wire.Request) { q.Id, q.Frame, q.More = 77, uint32(n), n < frames-1 }))
+	}
+	p.ok(releaseOf(1))
+	p.wantGranted(77, true)
+}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/prefetch"
 	"rowlock/internal/core/spare"
 	"rowlock/internal/poison"
 )
@@ -106,8 +108,29 @@ func appendEntry(inbox []byte, e entry) []byte {
 
 // entriesOf yields those of an inbox whose calls are up to last.
 func entriesOf(inbox []byte, last uint64) iter.Seq[entry] {
+	lo, hi := uint64(0), uint64(math.MaxUint64)
+	return entriesNear(inbox, last, &lo, &hi)
+}
+
+// passOthers returns an inbox from the first entry on whose first word may be from lo to hi. It decodes nothing.
+func passOthers(inbox []byte, lo, hi uint64) []byte {
+	at := 0
+	for at < len(inbox) && 8 <= inbox[at] && inbox[at] < 0x80 && binary.BigEndian.Uint64(inbox[at+1:])-lo > hi-lo {
+		for at += 1 + int(inbox[at]); inbox[at] >= 0x80; { // the call
+			at++
+		}
+		at++
+	}
+	return inbox[at:]
+}
+
+// entriesNear is entriesOf, less most of those whose first words are not from lo to hi. Its caller may narrow these as it goes.
+func entriesNear(inbox []byte, last uint64, lo, hi *uint64) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
-		for len(inbox) > 0 {
+		for {
+			if inbox = passOthers(inbox, *lo, *hi); len(inbox) == 0 {
+				return
+			}
 			length, start := binary.Uvarint(inbox)
 			end := start + int(length)
 			call, size := binary.Uvarint(inbox[end:])
@@ -181,7 +204,9 @@ func (g *group) add(e entry, hash uint64) {
 
 // removeFromInbox takes out the dead entries, and some ascending ones.
 func (g *group) removeFromInbox(gone []entry) {
-	g.own()
+	if g.own(); len(gone) == 1 && g.cutOut(gone[0].key) {
+		return
+	}
 	rest, last := g.inbox[:0], uint64(0)
 	for e := range entriesOf(g.inbox, g.inboxTo) {
 		if _, goes := slices.BinarySearchFunc(gone, e, byKey); !goes {
@@ -189,6 +214,20 @@ func (g *group) removeFromInbox(gone []entry) {
 		}
 	}
 	g.inbox, g.inboxTo, g.deadInInbox = rest, last, false
+}
+
+// cutOut is the short way for one key of the inbox, as a scattered Unlock has. It refuses if inboxTo might then be too high.
+func (g *group) cutOut(key []byte) (done bool) {
+	word := wordOf(key)
+	for e := range entriesNear(g.inbox, g.inboxTo, &word, &word) {
+		if !g.deadInInbox && e.call < g.inboxTo && bytes.Equal(e.key, key) {
+			var space [binary.MaxVarintLen64]byte
+			start := cap(g.inbox) - cap(e.key)
+			g.inbox = slices.Delete(g.inbox, start-binary.PutUvarint(space[:], uint64(len(key))), start+len(key)+binary.PutUvarint(space[:], e.call))
+			return true
+		}
+	}
+	return false
 }
 
 // inLeaf returns the position of a live key in l, which is a leaf of g.
@@ -207,8 +246,8 @@ func (g *group) find(l *leaf, key []byte, hash uint64) (call uint64, after int, 
 		return 0, at, false
 	}
 	word := wordOf(key)
-	for e := range entriesOf(g.inbox, g.inboxTo) {
-		if wordOf(e.key) == word && bytes.Equal(e.key, key) {
+	for e := range entriesNear(g.inbox, g.inboxTo, &word, &word) {
+		if bytes.Equal(e.key, key) {
 			return e.call, at, true
 		}
 	}
@@ -246,7 +285,7 @@ type query struct {
 // inInbox appends the entries that q asks for, or only the first, in the order of a scan. One comparison of words turns down nearly all others.
 func (g *group) inInbox(found []entry, q query, step int, onlyFirst bool) []entry {
 	lo, hi := wordOf(q.lo), wordOf(q.hi)
-	for e := range entriesOf(g.inbox, min(q.last, g.inboxTo)) {
+	for e := range entriesNear(g.inbox, min(q.last, g.inboxTo), &lo, &hi) {
 		word := wordOf(e.key)
 		switch {
 		case word-lo > hi-lo || e.call < q.first || bytes.Compare(e.key, q.lo) < 0 || bytes.Compare(e.key, q.hi) > 0:
@@ -264,8 +303,10 @@ func (g *group) inInbox(found []entry, q query, step int, onlyFirst bool) []entr
 
 // scan yields the keys of g that q asks for, ascending, or with a step of -1 descending.
 func (g *group) scan(q *query, step int, yield func(keyspace.Key, uint64) bool) bool {
-	// Most scans stop at the first key. So only the first of the inbox is found at once, and the rest when that has been yielded.
-	fresh, sorted := g.inInbox(make([]entry, 0, 1), *q, step, true), false
+	// Most scans stop at the first key. So a wide one finds only the first of the inbox at once, and the rest when that has been yielded.
+	first, last := g.fences.child(q.Lo), g.fences.child(q.Hi)
+	sorted := first == last
+	fresh := g.inInbox(make([]entry, 0, 2), *q, step, !sorted)
 	var next keyspace.Key
 	if len(fresh) > 0 {
 		next = keyspace.Bytes(fresh[0].key)
@@ -284,7 +325,7 @@ func (g *group) scan(q *query, step int, yield func(keyspace.Key, uint64) bool) 
 		}
 		return true
 	}
-	for li := range between(g.fences.child(q.Lo), g.fences.child(q.Hi)+1, step) {
+	for li := range between(first, last+1, step) {
 		l := &g.leaves[li]
 		last := min(q.last, g.leavesTo, l.maxCall)
 		if max(q.first, l.minCall) > last {
@@ -304,6 +345,29 @@ func (g *group) scan(q *query, step int, yield func(keyspace.Key, uint64) bool) 
 		}
 	}
 	return yieldFresh(nil)
+}
+
+// around is Tree.Around for a key that lies between two live neighbours in a leaf. It goes through the inbox once, where two scans would twice.
+func (g *group) around(k keyspace.Key) (gap keyspace.Range, ok bool) {
+	var space [3][64]byte
+	l, key := &g.leaves[g.fences.child(k)], k.Append(space[0][:0])
+	prefetch.Slice(g.inbox)
+	at, found := l.seek(key)
+	if found || at == 0 || at == int(l.n) || !l.isLive(at-1, g.leavesTo) || !l.isLive(at, g.leavesTo) {
+		return gap, false
+	}
+	lo, hi := l.appendKey(space[1][:0], at-1), l.appendKey(space[2][:0], at)
+	least, most := wordOf(lo), wordOf(hi)
+	for e := range entriesNear(g.inbox, g.inboxTo, &least, &most) {
+		order := bytes.Compare(e.key, key)
+		if order <= 0 && bytes.Compare(e.key, lo) > 0 {
+			lo = e.key
+		}
+		if order >= 0 && bytes.Compare(e.key, hi) < 0 {
+			hi = e.key
+		}
+	}
+	return keyspace.Range{Lo: keyspace.Bytes(lo), Hi: keyspace.Bytes(hi)}, true
 }
 
 // between yields the numbers that are at least from and below to, ascending, or with a step of -1 descending.

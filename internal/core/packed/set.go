@@ -77,6 +77,23 @@ func (s *Set) Delete(mode keyspace.Mode, keys []keyspace.Key, calls []uint64) {
 	s.rank(mode.Index(), keys, func(i int) uint64 { return calls[i] }, -1)
 }
 
+// KeepOnly is Clear, but for some ascending keys that s has in the mode, given their calls.
+func (s *Set) KeepOnly(mode keyspace.Mode, keys []keyspace.Key, calls []uint64) {
+	m, callOf, scratch := mode.Index(), func(i int) uint64 { return calls[i] }, getScratch()
+	defer scratches.Put(scratch)
+	s.rank(m, keys, callOf, -1)
+	s.Clear(mode)
+	entries := scratch.of(keys, 0)
+	for i, call := range calls {
+		entries[i].call = call
+		s.entries[m].add(call, 1)
+	}
+	for part := range s.trees[m].parts(entries, groupBytes) {
+		s.trees[m].append(part)
+	}
+	s.rank(m, keys, callOf, 1)
+}
+
 // A takers has one more than the call that took a key in each mode, or 0.
 type takers [keyspace.NumModes]uint64
 
@@ -132,6 +149,16 @@ func (s *Set) Rollback(last uint64) {
 func (s *Set) Clear(mode keyspace.Mode) {
 	m := mode.Index()
 	s.trees[m], s.entries[m], s.outranked[m] = Tree{config: s.trees[m].config}, ledger{}, ledger{}
+}
+
+// ClearOthers deletes all entries that are not in the mode. It looks at no key, and spares later deletions the search in those modes.
+func (s *Set) ClearOthers(mode keyspace.Mode) {
+	for _, other := range keyspace.Modes {
+		if other != mode {
+			s.Clear(other)
+		}
+	}
+	s.outranked[mode.Index()] = ledger{}
 }
 
 // NextRebuild returns one that is due, or nil. Its Run and then its Finish must follow.

@@ -106,6 +106,15 @@ func (m *model) other(t *rapid.T) {
 		mode := drawMode(t)
 		m.images[m.set.In(mode).Image()] = maps.Clone(m.want[mode.Index()])
 	case 3:
+		if rapid.Bool().Draw(t, "others") {
+			mode := drawMode(t)
+			m.set.ClearOthers(mode)
+			for i := range m.want {
+				if i != mode.Index() {
+					clear(m.want[i])
+				}
+			}
+		}
 		for _, mode := range keyspace.Modes[:rapid.IntRange(0, 2).Draw(t, "modes")] {
 			m.set.Clear(mode)
 			clear(m.want[mode.Index()])

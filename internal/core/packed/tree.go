@@ -105,7 +105,8 @@ func (t *Tree) Scan(r keyspace.Range, first, last uint64) iter.Seq2[keyspace.Key
 
 func (t *Tree) scan(r keyspace.Range, first, last uint64, step int) iter.Seq2[keyspace.Key, uint64] {
 	return func(yield func(keyspace.Key, uint64) bool) {
-		q := query{r, r.Lo.Append(nil), r.Hi.Append(nil), first, last}
+		lo := r.Lo.Append(make([]byte, 0, r.Lo.Len()+r.Hi.Len()+8))
+		q := query{r, lo, r.Hi.Append(lo[len(lo):]), first, last}
 		for gi := range between(t.fences.child(r.Lo), min(t.fences.child(r.Hi)+1, len(t.groups)), step) {
 			if g := t.groups[gi]; max(g.leavesTo, g.inboxTo) >= first && !g.scan(&q, step, yield) {
 				return
@@ -126,6 +127,9 @@ func (t *Tree) Bounds(r keyspace.Range) (bounds keyspace.Range, any bool) {
 
 // Around returns the keys of t that are next to k, which must lie within its bounds.
 func (t *Tree) Around(k keyspace.Key) (gap keyspace.Range) {
+	if gap, ok := t.groups[t.fences.child(k)].around(k); ok {
+		return gap
+	}
 	for gap.Lo = range t.scan(keyspace.Range{Lo: keyspace.AllKeys.Lo, Hi: k}, 0, math.MaxUint64, -1) {
 		break
 	}

@@ -20,7 +20,7 @@ import (
 // These scenarios are large enough for a step that goes through all their holders, keys, calls or clients to pass the
 // meter's bound. TestNoStepIsAsLargeAsItsInput, in package sim, runs them in a metered build.
 //
-// A call's own keys are checked and granted in one step, which the budget bounds. So the calls here have at most 100.
+// The keys of one frame are checked in one step. So the frames here have a few hundred at most.
 
 // A large scenario has two nodes. Tables 0 and 1 are on different ones.
 type large struct {
@@ -158,6 +158,31 @@ func TestLargeReplacementAwaitsManyHolders(t *testing.T) {
 		}
 		l.lock(settlement, 0, keyspace.Exclusive, l.scattered(100)...)
 		l.wantCyclesBroken(holders, held)
+	})
+}
+
+func TestLargeCallAwaitsTheHoldersOfSomeOfItsKeys(t *testing.T) {
+	runLarge(t, 2, 2, 1_000_000, func(l *large) {
+		var keys []keyspace.Key
+		for i := range 50_000 { // a frame has some 250 of these
+			keys = append(keys, keyspace.Bytes(fmt.Appendf(nil, "%064d", i)))
+		}
+		taken := keys
+		holders := l.holders(100, keyspace.Exclusive, func() []keyspace.Key { taken = taken[499:]; return taken[:1] })
+		settlement, held := l.waiter()
+		var call *outcome
+		meter.Exempt(func() { call = l.lock(settlement, 0, keyspace.Exclusive, keys...) }) // its caller sorts and packs them
+		l.run(time.Second)
+		var releases []*outcome
+		for _, t := range holders[:50] {
+			releases = append(releases, l.release(t))
+		}
+		l.await(nil, releases...)
+		for _, t := range holders[50:] {
+			l.await(deadlock.Err, l.lock(t, 1, keyspace.Exclusive, held))
+			l.await(nil, l.release(t))
+		}
+		l.await(nil, call)
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 type piece struct {
 	span    keyspace.Range
 	run     []keyspace.Key // if it is only these in its span
+	drafted []held.Claim   // unless nil, the run is the keys of this one claim, and they last as long as their wait
 	mode    keyspace.Mode
 	isCover bool
 }
@@ -27,7 +28,7 @@ func pieceOf(mode keyspace.Mode, keys []keyspace.Key) piece {
 }
 
 func (p *piece) equal(o piece) bool {
-	return p.span == o.span && p.mode == o.mode && slices.Equal(p.run, o.run)
+	return p.span == o.span && p.mode == o.mode && held.SameKeys(p.run, o.run)
 }
 
 // meets reports whether p has a key in s, which overlaps its span.
@@ -42,6 +43,8 @@ func (p *piece) meets(s keyspace.Range) bool {
 // asNeed returns p as package held takes it.
 func (p *piece) asNeed() []held.Claim {
 	switch {
+	case p.drafted != nil:
+		return p.drafted
 	case p.run != nil:
 		return []held.Claim{{Mode: p.mode, Keys: p.run}}
 	case p.span.Lo == p.span.Hi:
@@ -101,7 +104,9 @@ func (r *Reporter) addNeed(n *need, w *wait, p piece) bool {
 		return false
 	}
 	if isNew {
-		p.run = slices.Clone(p.run)
+		if p.drafted == nil {
+			p.run = slices.Clone(p.run)
+		}
 		c = &claim{piece: p, number: r.number(), table: table}
 		if !p.isCover {
 			c.cover = r.coverFor(x, w, &p)
@@ -129,8 +134,9 @@ func (r *Reporter) findHolders(c *claim, w *wait, most int) bool {
 	}
 	manyThin := r.store.InflateInTheWay(own.Table, &need[0])
 	if !manyThin {
-		r.store.Conflicts(own, need, add)
-		own.InTheWay(need, add)
+		if r.store.Conflicts(own, need, add); c.drafted == nil {
+			own.InTheWay(need, add)
+		}
 	}
 	if manyThin || crowded() {
 		c.unseen = uncounted
@@ -172,7 +178,7 @@ func (r *Reporter) askNextHolding(c *claim) {
 	w := c.needs.First().wait
 	holdings := w.Holding.Table.Holdings()
 	c.unseen = min(c.unseen, len(holdings))
-	if h := holdings[c.unseen-1]; c.isBlockedBy(h) {
+	if h := holdings[c.unseen-1]; (c.drafted == nil || h != w.Holding) && c.isBlockedBy(h) {
 		r.block(c, h)
 	}
 	c.unseen--             // only now, since that can drop c

@@ -89,8 +89,23 @@ func (r *Reporter) Follows(table keyspace.Table, mode keyspace.Mode, keys []keys
 	return follows
 }
 
-// eachBlocked visits the claims in x that locks on some keys are in the way of.
+// eachBlocked visits the claims that ascending keys are in the way of. Among many keys and few claims, it passes over the keys between those.
 func (r *Reporter) eachBlocked(x *index, mode keyspace.Mode, keys []keyspace.Key, visit func(*claim)) {
+	const manyKeys, keysPerClaim = 4096, 16
+	if most := len(keys) / keysPerClaim; len(keys) > manyKeys {
+		if few := overlapping(x.root, nil, &keyspace.Range{Lo: keys[0], Hi: keys[len(keys)-1]}, nil, most); len(few) < most {
+			for _, c := range few {
+				from, to := (&held.Claim{Keys: keys}).Within(c.span)
+				r.eachBlockedBy(x, mode, keys[from:to], visit)
+				keys = keys[to:]
+			}
+			return
+		}
+	}
+	r.eachBlockedBy(x, mode, keys, visit)
+}
+
+func (r *Reporter) eachBlockedBy(x *index, mode keyspace.Mode, keys []keyspace.Key, visit func(*claim)) {
 	for _, k := range keys {
 		if !x.mayHave(k) {
 			continue

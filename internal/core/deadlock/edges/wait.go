@@ -212,6 +212,12 @@ func pieces(need []held.Claim) []piece {
 			cut = append(cut, piece{span: c.Range, mode: c.Mode})
 			continue
 		}
+		if c.IsDrafted() && len(c.Keys) > run { // it need not be cut, since no search looks at each of its keys
+			p := pieceOf(c.Mode, c.Keys)
+			p.drafted = []held.Claim{c}
+			cut = append(cut, p)
+			continue
+		}
 		for keys := range slices.Chunk(c.Keys, run) {
 			cut = append(cut, pieceOf(c.Mode, keys))
 		}
