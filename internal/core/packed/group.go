@@ -5,13 +5,13 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
-	"math/bits"
 	"slices"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
 	"rowlock/internal/core/keyspace"
+	"rowlock/internal/core/prefetch"
 	"rowlock/internal/core/spare"
 	"rowlock/internal/poison"
 )
@@ -20,7 +20,6 @@ import (
 type group struct {
 	filter filter // of all its keys
 	recent filter // of those in the inbox
-	places places // likewise
 	inbox  []byte // in no order: the length of a key, the key, and its call
 	fences fences
 	leaves []leaf // at least one
@@ -59,49 +58,12 @@ func (f filter) add(hash uint64) { *f.word(hash) |= maskOf(hash) }
 
 func (f filter) mayHave(hash uint64) bool { return ^*f.word(hash)&maskOf(hash) == 0 }
 
-// places has a bit for each small part of a group's span, by first words. It spares most narrow ranges the way through the inbox.
-type places struct {
-	bits  []uint64
-	least uint64
-	shift int
-}
-
-// newPlaces makes at most so many, and over half of that unless the words are too close.
-func newPlaces(n int, least, most uint64) places {
-	shift := bits.Len64((most - least) / uint64(n))
-	return places{make([]uint64, (most-least)>>shift/64+1), least, shift}
-}
-
-func (p *places) of(word uint64) uint64 {
-	return min((max(word, p.least)-p.least)>>p.shift, uint64(64*len(p.bits)-1))
-}
-
-func (p *places) add(word uint64) {
-	at := p.of(word)
-	p.bits[at/64] |= 1 << (at % 64)
-}
-
-func (p *places) mayHave(lo, hi uint64) bool {
-	from, to := p.of(lo), p.of(hi)
-	return to-from >= 64 || (p.bits[from/64]>>(from%64)|p.bits[to/64]<<(64-from%64))<<(63-(to-from)) != 0
-}
-
-// near is entriesNear for the inbox of g.
-func (g *group) near(last uint64, lo, hi *uint64) iter.Seq[entry] {
-	inbox := g.inbox
-	if !g.places.mayHave(*lo, *hi) {
-		inbox = nil
-	}
-	return entriesNear(inbox, min(last, g.inboxTo), lo, hi)
-}
-
 // newGroup packs ascending entries. Its inbox gets room for an eighth to a quarter as many: more would take memory, and less time.
 // The share is drawn at random, or all groups would be due together.
 func (c config) newGroup(entries []entry, pause func()) *group {
 	n := len(entries)
 	g := &group{built: n, room: max(n/8+int(keyspace.Mix(wordOf(entries[n-1].key))%uint64(n/8+1)), c.leafKeys)}
 	g.filter, g.recent = newFilter(8*n), newFilter(4*g.room)
-	g.places = newPlaces(2*n, wordOf(entries[0].key), wordOf(entries[n-1].key))
 	leaves, bounds := make([]leaf, 0, LeafKeys), make([]keyspace.Key, 0, LeafKeys)
 	for ; len(entries) > 0; entries = entries[leaves[len(leaves)-1].n:] {
 		leaves, bounds = append(leaves, pack(entries, c.leafKeys)), append(bounds, keyspace.Bytes(entries[0].key))
@@ -120,7 +82,7 @@ func (c config) newGroup(entries []entry, pause func()) *group {
 func (g *group) measure() {
 	const fenceBytes = int(unsafe.Sizeof(keyspace.Key{})) + 8
 	maxCall := uint64(0)
-	g.bytes = int(unsafe.Sizeof(*g)) + 2*fenceBytes + 8*(len(g.filter)+len(g.recent)+cap(g.places.bits)) + cap(g.inbox) + (int(unsafe.Sizeof(leaf{}))+fenceBytes)*cap(g.leaves)
+	g.bytes = int(unsafe.Sizeof(*g)) + 2*fenceBytes + 8*(len(g.filter)+len(g.recent)) + cap(g.inbox) + (int(unsafe.Sizeof(leaf{}))+fenceBytes)*cap(g.leaves)
 	for i := range g.leaves {
 		l := &g.leaves[i]
 		if maxCall, g.bytes = max(maxCall, l.maxCall), g.bytes+cap(l.data); l.longest > 8 {
@@ -233,7 +195,6 @@ func (g *group) add(e entry, hash uint64) {
 	}
 	g.filter.add(hash)
 	g.recent.add(hash)
-	g.places.add(wordOf(e.key))
 	if cap(g.inbox)-len(g.inbox) < e.mostBytes() {
 		g.growInbox(e)
 	}
@@ -324,7 +285,7 @@ type query struct {
 // inInbox appends the entries that q asks for, or only the first, in the order of a scan. One comparison of words turns down nearly all others.
 func (g *group) inInbox(found []entry, q query, step int, onlyFirst bool) []entry {
 	lo, hi := wordOf(q.lo), wordOf(q.hi)
-	for e := range g.near(q.last, &lo, &hi) {
+	for e := range entriesNear(g.inbox, min(q.last, g.inboxTo), &lo, &hi) {
 		word := wordOf(e.key)
 		switch {
 		case word-lo > hi-lo || e.call < q.first || bytes.Compare(e.key, q.lo) < 0 || bytes.Compare(e.key, q.hi) > 0:
@@ -390,13 +351,14 @@ func (g *group) scan(q *query, step int, yield func(keyspace.Key, uint64) bool) 
 func (g *group) around(k keyspace.Key) (gap keyspace.Range, ok bool) {
 	var space [3][64]byte
 	l, key := &g.leaves[g.fences.child(k)], k.Append(space[0][:0])
+	prefetch.Slice(g.inbox)
 	at, found := l.seek(key)
 	if found || at == 0 || at == int(l.n) || !l.isLive(at-1, g.leavesTo) || !l.isLive(at, g.leavesTo) {
 		return gap, false
 	}
 	lo, hi := l.appendKey(space[1][:0], at-1), l.appendKey(space[2][:0], at)
 	least, most := wordOf(lo), wordOf(hi)
-	for e := range g.near(math.MaxUint64, &least, &most) {
+	for e := range entriesNear(g.inbox, g.inboxTo, &least, &most) {
 		order := bytes.Compare(e.key, key)
 		if order <= 0 && bytes.Compare(e.key, lo) > 0 {
 			lo = e.key

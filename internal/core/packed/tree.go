@@ -186,7 +186,6 @@ func (t *Tree) add(keys []keyspace.Key, call uint64) {
 		for _, p := range found {
 			prefetch.Slice(p.group.inbox[len(p.group.inbox):min(len(p.group.inbox)+32, cap(p.group.inbox))])
 			prefetch.All(p.group.recent.word(p.hash))
-			prefetch.All(&p.group.places.bits[p.group.places.of(some[p.at].Head())/64])
 		}
 		for i, p := range found {
 			had := p.group.bytes
