@@ -14,6 +14,7 @@ import (
 // conflicts and the grant would do for all, and leaves the result as drafts of its records. Nobody else can see those.
 //
 //  1. Whoever adds keys to the table looks them up in its drafts, and leaves a note of those that are there.
+//     A large call does so as its frames come, and those that it meets then leave it the same notes.
 //  2. The plan, the search and the grant then look only at the keys in such notes. Ranges and thin grants are searched as for any call.
 //  3. Drafts only save time. They are given up after any other change to their holding that could concern them, or if memory is short.
 
@@ -41,11 +42,11 @@ type draft struct {
 	gain    gain // as in meeting, but it leaves out the keys that are unsure
 	settled int  // likewise, with them
 	doubled bool
-	unsure  []keyspace.Key // ascending: those that a later call has a record of, or any call since the frame came
+	unsure  []keyspace.Key // ascending: those that a later call has a record of, or any call since the frame came, or has drafted
 	rivals  []rival
 }
 
-// A rival is a holding that has had some ascending keys of a draft, in a mode that conflicts with it.
+// A rival is a holding that has had or drafted some ascending keys of a draft, in a mode that conflicts with it.
 type rival struct {
 	holding *Holding
 	mode    keyspace.Mode
@@ -97,6 +98,15 @@ func (s *Store) giveUpAll(claims []Claim) {
 	}
 }
 
+// giveUpOf must come before an era of h ends, since others would take the notes of its drafts for gone.
+func (s *Store) giveUpOf(h *Holding) {
+	for i := len(h.Table.drafted) - 1; i >= 0; i-- {
+		if all := h.Table.drafted[i]; all.holding == h {
+			s.giveUp(all)
+		}
+	}
+}
+
 // pay reports whether the drafts may take so many more bytes. If not, they must be given up.
 func (all *drafts) pay(bytes int64) bool {
 	h := all.holding
@@ -126,11 +136,44 @@ func (s *Store) draft(c *Claim, fresh bool) bool {
 		d.settled, d.doubled = d.settled+m.settled, d.doubled || m.doubled
 		all.keys, all.latest = all.keys+len(added), max(all.latest, m.latest)
 		noteRival := func(_ *Claim, l Lock) bool { return all.addRival(d, l.Holding, l.Mode, l.Keys.Lo) }
-		if !all.setKeys(d, keys) || !all.doubt(d, m.overtaken) || !s.keysInTheWay(h, []Claim{{Mode: all.mode, Keys: added}}, noteRival) {
+		if !all.setKeys(d, keys) || !all.doubt(d, m.overtaken) || !all.meetOthers(d, added) ||
+			!s.keysInTheWay(h, []Claim{{Mode: all.mode, Keys: added}}, noteRival) {
 			return false
 		}
 	}
 	return true
+}
+
+// meetOthers compares the new keys of d with the drafts of other calls. It reports false if its own must be given up.
+func (all *drafts) meetOthers(d *draft, keys []keyspace.Key) (fits bool) {
+	h := all.holding
+	fits = true
+	for i := len(h.Table.drafted) - 1; i >= 0; i-- {
+		other := h.Table.drafted[i]
+		if other.holding == h && other.call == all.call || !other.heeds(h, all.mode) {
+			continue
+		}
+		if !other.eachCommon(keys, func(theirs *draft, common []keyspace.Key) bool {
+			fits = fits && all.note(d, other.holding, other.mode, slices.Clone(common))
+			return other.note(theirs, h, all.mode, common)
+		}) {
+			h.store.giveUp(other)
+		}
+	}
+	return fits
+}
+
+// heeds reports whether it matters to the drafts that h has one of their keys in a mode.
+func (all *drafts) heeds(h *Holding, mode keyspace.Mode) bool {
+	return h == all.holding || mode.Conflicts(all.mode)
+}
+
+// note must come before h gains some ascending keys of d. It uses up their list, and reports false if the drafts must be given up.
+func (all *drafts) note(d *draft, h *Holding, mode keyspace.Mode, keys []keyspace.Key) bool {
+	if h == all.holding {
+		return all.doubt(d, keys)
+	}
+	return !slices.ContainsFunc(keys, func(k keyspace.Key) bool { return !all.addRival(d, h, mode, k) })
 }
 
 // setKeys reports whether they fit in memory.
@@ -138,8 +181,9 @@ func (all *drafts) setKeys(d *draft, keys []keyspace.Key) bool {
 	had := d.bytes
 	d.keys.empty()
 	d.keys.set(keys)
-	if d.span, d.tails, d.cost = boundsOf(keys), tailBytes(keys), costOfKeys(keys); all.holding.Branch.Mirrored {
-		d.encoded = keyspace.Pack(slices.Grow(d.encoded[:0], encodedRoom(len(keys), d.tails))[:headerRoom], keys)
+	space := d.encoded[:0]
+	if d.span, d.tails, d.cost, d.encoded = boundsOf(keys), tailBytes(keys), costOfKeys(keys), nil; all.holding.Branch.Mirrored {
+		d.encoded = keyspace.Pack(slices.Grow(space, encodedRoom(len(keys), d.tails))[:headerRoom], keys)
 	}
 	d.bytes = draftBytes + d.keys.bytes() + int64(cap(d.encoded))
 	return all.pay(d.bytes - had)
@@ -206,16 +250,17 @@ func (s *Store) tellDrafts(h *Holding, c *Change) {
 
 // outlast takes note of a change that h is about to have, and reports whether the drafts hold afterwards.
 func (all *drafts) outlast(h *Holding, c *Change) bool {
-	addsKeys := c.op == opAdd && c.form == Keys
+	own := h == all.holding
 	switch {
 	case c.op == opPacked:
 		return false
-	case h != all.holding:
-		return !addsKeys || !c.mode.Conflicts(all.mode) || all.eachCommon(c.keys, func(d *draft, keys []keyspace.Key) bool {
-			return !slices.ContainsFunc(keys, func(k keyspace.Key) bool { return !all.addRival(d, h, c.mode, k) })
-		})
-	case c.op == opAdd: // their call can rely on none at or above its floor, and on no range of those until that has absorbed
-		return c.form != Coarsened && c.first >= all.floor && (!addsKeys || all.eachCommon(c.keys, all.doubt))
+	case c.op == opAdd && own && (c.form == Coarsened || c.first < all.floor || c.first == all.call):
+		return false // their call relies on none at or above its floor, and on no range of those until that has absorbed
+	case c.op == opAdd:
+		noted := c.form != Keys || c.draft != nil || !all.heeds(h, c.mode)
+		return noted || all.eachCommon(c.keys, func(d *draft, keys []keyspace.Key) bool { return all.note(d, h, c.mode, keys) })
+	case !own:
+		return true
 	case c.op == opUndo:
 		return c.first > all.latest
 	case c.op == opAbsorb: // without a range, it takes only records that an earlier one does for
@@ -258,20 +303,43 @@ func (all *drafts) eachCommon(keys []keyspace.Key, yield func(*draft, []keyspace
 	return true
 }
 
-// rivalsInTheWay yields the keys that are in the way of a claim that IsDrafted, of one holding or with nil of all others. It reports false if yield did.
-func (c *Claim) rivalsInTheWay(of *Holding, yield func(*Claim, Lock) bool) bool {
+// eachRival yields those of a claim that IsDrafted, with their keys in it: of one holding, or with nil of all. It reports false if yield did.
+func (c *Claim) eachRival(of *Holding, yield func(rival, []keyspace.Key) bool) bool {
 	span := boundsOf(c.Keys)
 	for rest := c.drafts.from(span.Lo); len(rest) > 0 && !span.Hi.Less(rest[0].span.Lo); rest = rest[1:] {
 		for _, r := range rest[0].rivals {
 			if of != nil && r.holding != of || r.isGone() {
 				continue
 			}
-			if from, to := within(r.keys, span); !r.holding.listsInTheWay(c, r.keys[from:to], setOf(r.mode), yield) {
+			if from, to := within(r.keys, span); !yield(r, r.keys[from:to]) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// rivalsInTheWay is eachRival for the locks that they have now.
+func (c *Claim) rivalsInTheWay(of *Holding, yield func(*Claim, Lock) bool) bool {
+	return c.eachRival(of, func(r rival, keys []keyspace.Key) bool { return r.holding.listsInTheWay(c, keys, setOf(r.mode), yield) })
+}
+
+// FirstShared returns the lowest key that c and o both have, if their drafts know. They do if both are drafted, and their calls conflict.
+func (c *Claim) FirstShared(o *Claim) (first keyspace.Key, found, known bool) {
+	if !c.IsDrafted() || !o.IsDrafted() || c.drafts.holding == o.drafts.holding || !c.Mode.Conflicts(o.Mode) {
+		return first, false, false
+	}
+	theirs := keyList{keys: o.Keys}
+	c.eachRival(o.drafts.holding, func(_ rival, keys []keyspace.Key) bool {
+		for i := range theirs.common(keys) {
+			if !found || keys[i].Less(first) {
+				first, found = keys[i], true
+			}
+			break
+		}
+		return true
+	})
+	return first, found, true
 }
 
 // siftDrafted is siftKeys for a claim that IsDrafted. Staging has left it no key that it need not add.

@@ -126,6 +126,19 @@ func TestLargeCallIsGrantedWithoutALookAtEachKey(t *testing.T) {
 			r.Undo(h, call, call, nil)
 			return 0
 		},
+		"another's large call among its keys": func(r *rig, _ *Holding, others *rig) int {
+			h, _ := others.begin(others.Begin(), testTable)
+			for i := 0; i < n; i += 2000 {
+				var frame []keyspace.Key
+				for j := range 2000 {
+					frame = append(frame, account(4*(i+j)+1))
+				}
+				others.Stage(h, &others.ask, exclusive, frame)
+			}
+			work := meter.Count(func() { expect(t, others.finish(h), Fits) })
+			must(t, work <= meter.Bound, "its grant does %d units of work", work)
+			return 0
+		},
 		"a holder of one of its keys": func(r *rig, h *Holding, others *rig) int {
 			b := others.Begin()
 			expect(t, others.lock(b, keyspace.KeyShare, account(n)), Fits)

@@ -489,6 +489,9 @@ func (m *model) checkDrafts(c *modelCall) (bytes int64) {
 		m.store.Conflicts(c.holding, p.adds, func(_ *Claim, l Lock) bool { locks[l] = true; return true })
 		return p.tally, itemsOf(p.adds, 0, 0), locks
 	}
+	for i := range c.ask.Claims {
+		m.checkShared(&c.ask.Claims[i], c.holding.Table)
+	}
 	if bytes > 0 {
 		tally, adds, locks := outcome(&c.ask)
 		wantTally, wantAdds, wantLocks := outcome(&plain)
@@ -496,6 +499,19 @@ func (m *model) checkDrafts(c *modelCall) (bytes int64) {
 		must(m.t, maps.Equal(locks, wantLocks), "drafts find %v, and not %v", locks, wantLocks)
 	}
 	return bytes
+}
+
+func (m *model) checkShared(c *Claim, table *Table) {
+	for _, x := range m.txns {
+		for _, call := range x.waiting {
+			for _, o := range call.ask.Claims {
+				if got, found, known := c.FirstShared(&o); known && call.holding.Table == table {
+					want := slices.IndexFunc(c.Keys, func(k keyspace.Key) bool { return slices.Contains(o.Keys, k) })
+					must(m.t, found == (want >= 0) && (!found || got == c.Keys[want]), "%v and %v share %v first: %v", c.Keys, o.Keys, got, found)
+				}
+			}
+		}
+	}
 }
 
 func (m *model) checkInspection(h *Holding, n naive) {

@@ -229,6 +229,9 @@ func (s *Store) free(r *record) (bytes int64) {
 
 // endEras takes all records in some modes out of the hands of h. They stay in its lists.
 func (s *Store) endEras(h *Holding, modes modeSet) {
+	if h.Table != nil {
+		s.giveUpOf(h)
+	}
 	era := s.unique()
 	h.nonIntegers &^= modes
 	for m := range h.eras {

@@ -49,6 +49,9 @@ func clip(c held.Claim, r keyspace.Range) (held.Claim, bool) {
 
 // meeting returns a key or range that a and b have in common, if there is one.
 func meeting(a, b *held.Claim) (keyspace.Range, bool) {
+	if k, found, known := a.FirstShared(b); known {
+		return only(k), found
+	}
 	if a.Form != held.Keys || b.Form == held.Keys && len(b.Keys) < len(a.Keys) {
 		a, b = b, a
 	}

@@ -50,6 +50,12 @@ func BenchmarkSteps(b *testing.B) {
 			frames := s.frames(x, s.keys(0, 2*huge))
 			s.time("a call of 1M, which coarsens", func() { s.ask(s.own, frames...) })
 		}},
+		{"too-huge-gaps", func(s *settlement) {
+			s.take(x, 0, rows)
+			s.setLimits(true)
+			frames := s.frames(x, s.keys(rows, 2*huge))
+			s.time("a call of 1M, which coarsens", func() { s.ask(s.own, frames...) })
+		}},
 		{"one-mode", coarsening(x, false, oneMode)},
 		{"gaps", coarsening(x, true, oneMode)},
 		{"upgrades", coarsening(x, false, upgraded)},
@@ -197,6 +203,22 @@ func (s *settlement) hugeCalls(from int) {
 		}
 		s.ask(s.others, releaseOf(blocker.Txn))
 	})
+
+	rival := func() []*wire.Request {
+		frames := s.frames(x, s.keys(5**settledRows, wire.MaxExactKeys))
+		s.txns++
+		for _, q := range frames {
+			q.Txn, q.Call, q.Floor, q.Holder = s.txns, 1, 1, false
+		}
+		return frames
+	}
+	theirs := rival()
+	scene("beside another's huge call", s.frames(x, keys), func() { s.ask(s.others, theirs...) }, nothing)
+	s.ask(s.others, releaseOf(theirs[0].Txn))
+
+	theirs, blocker = rival(), s.bystander(s.keys(5**settledRows, 1))
+	scene("beside one that waits", s.frames(x, keys), func() { s.ask(s.others, blocker); s.send(s.others, theirs...) }, nothing)
+	s.ask(s.others, releaseOf(theirs[0].Txn))
 
 	large := s.bystander(nil)
 	lockMore := func() {
