@@ -42,7 +42,7 @@ type draft struct {
 	gain    gain // as in meeting, but it leaves out the keys that are unsure
 	settled int  // likewise, with them
 	doubled bool
-	unsure  []keyspace.Key // ascending: those that a later call has a record of, or any call since the frame came, or has drafted
+	unsure  []keyspace.Key // ascending: those that a later call has a record of, or that another has gained or drafted since their frame came
 	rivals  []rival
 }
 
@@ -66,7 +66,7 @@ const (
 )
 
 // IsDrafted reports whether a search for c looks at few of its keys. They then stay as they are until their ask is discarded.
-// So may be any claim that is a copy of c, with fewer keys.
+// A copy of c is drafted too, even if its keys have been narrowed to a range.
 func (c *Claim) IsDrafted() bool {
 	return c.drafts != nil && c.drafts.holding != nil && c.drafts.mode == c.Mode
 }

@@ -14,7 +14,7 @@ import (
 type piece struct {
 	span    keyspace.Range
 	run     []keyspace.Key // if it is only these in its span
-	drafted []held.Claim   // unless nil, the run is the keys of this one claim, and they last as long as their wait
+	drafted *[1]held.Claim // unless nil, the run is the keys of this one claim, and they last as long as their wait
 	mode    keyspace.Mode
 	isCover bool
 }
@@ -44,7 +44,7 @@ func (p *piece) meets(s keyspace.Range) bool {
 func (p *piece) asNeed() []held.Claim {
 	switch {
 	case p.drafted != nil:
-		return p.drafted
+		return p.drafted[:]
 	case p.run != nil:
 		return []held.Claim{{Mode: p.mode, Keys: p.run}}
 	case p.span.Lo == p.span.Hi:

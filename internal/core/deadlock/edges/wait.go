@@ -214,7 +214,7 @@ func pieces(need []held.Claim) []piece {
 		}
 		if c.IsDrafted() && len(c.Keys) > run { // it need not be cut, since no search looks at each of its keys
 			p := pieceOf(c.Mode, c.Keys)
-			p.drafted = []held.Claim{c}
+			p.drafted = &[1]held.Claim{c}
 			cut = append(cut, p)
 			continue
 		}
