@@ -20,7 +20,7 @@ import (
 //
 // It differs from another transaction in these ways. Savepoint takes a round trip. A call with over 1 MiB of keys fails with ErrLimit.
 // A call that is given up while the node is silent may keep its locks until the end.
-// WithRetryOf counts only an earlier shared transaction.
+// WithRetryOf counts only an earlier shared transaction. In an overload it is BeginShared that waits, or fails with ErrFull: see WithBurst.
 func (c *Client) BeginShared(ctx context.Context, opts ...TxnOption) (txn *Txn, token string, err error) {
 	t := c.Begin(append([]TxnOption{func(t *Txn) { t.shared = new(sharedTxn) }}, opts...)...)
 	asked := t.state()

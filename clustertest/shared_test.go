@@ -222,6 +222,42 @@ func TestMembersRideOutABreak(t *testing.T) {
 	wantFree(t, c, table, 1, 2)
 }
 
+// Unless its client holds it back, a surge stands in the stream ahead of the releases, and outlasts its cause.
+func TestASurgeOfSharedTransactionsWaitsInItsClient(t *testing.T) {
+	t.Parallel()
+	const burst, beyond, window = 200, 50, 128
+	wire := new(cable)
+	c := dial(t, shared, wire.option(), rowlock.WithLease(patience), rowlock.WithBurst(burst))
+	earlier, token := share(t, c)
+	wire.set(true)
+	ctx, outcomes := soon(t), make(chan error, window+burst+beyond)
+	for range cap(outcomes) {
+		go func() {
+			txn, _, err := c.BeginShared(ctx)
+			if err == nil {
+				err = txn.Release(ctx)
+			}
+			outcomes <- err
+		}()
+	}
+	for range beyond {
+		wantErr(t, <-outcomes, rowlock.ErrFull)
+	}
+	wire.set(false)
+	release(t, join(t, c, token), earlier)
+	served := 0
+	for range window + burst {
+		if err := <-outcomes; err == nil {
+			served++
+		} else {
+			wantErr(t, err, rowlock.ErrFull)
+		}
+	}
+	if served < burst {
+		t.Errorf("%d were served, and the burst is %d", served, burst)
+	}
+}
+
 // With no lock yet, no owner bounds the promise. A longer one would hold back the first grant, with its keys taken.
 func TestACreatorIsPromisedNoMoreThanAnOwnerHasLeft(t *testing.T) {
 	t.Parallel()

@@ -35,6 +35,7 @@ type Network interface {
 type Pool struct {
 	network Network
 	lease   time.Duration
+	line    *line
 	running sync.WaitGroup
 
 	mu      sync.Mutex
@@ -43,9 +44,9 @@ type Pool struct {
 	closed  bool
 }
 
-// NewPool returns one that must be closed.
-func NewPool(network Network, lease time.Duration) *Pool {
-	return &Pool{network: network, lease: lease, streams: map[string]*stream{}}
+// NewPool returns one that must be closed. Its burst is as in admission.New.
+func NewPool(network Network, lease time.Duration, burst int) *Pool {
+	return &Pool{network: network, lease: lease, line: newLine(burst), streams: map[string]*stream{}}
 }
 
 // A node that has not begun a transaction after firstPatience is passed over. The time doubles with each, in case it is the route that is slow.
@@ -53,6 +54,10 @@ const firstPatience, longestPatience, leastTries = 500 * time.Millisecond, 4 * t
 
 // Share begins a transaction that others can join. retryOf may be nil.
 func (p *Pool) Share(ctx context.Context, begin *pb.Begin, retryOf *Txn) (t *Txn, err error) {
+	if err := p.line.enter(ctx); err != nil {
+		return nil, err
+	}
+	defer p.line.leave()
 	begin.LeaseMs = millis(p.lease)
 	nodes, patience := p.candidates(), firstPatience
 	for try := range max(len(nodes), leastTries) {
