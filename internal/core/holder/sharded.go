@@ -29,8 +29,9 @@ type tally struct {
 
 // A tableLock is a LockTable that is open or has succeeded.
 type tableLock struct {
-	call uint64
-	mode keyspace.Mode
+	call      uint64
+	mode      keyspace.Mode
+	savepoint Savepoint // the latest before it
 }
 
 // beside is what counts apart from the keys that are held or asked for.
@@ -96,9 +97,16 @@ func (c *Call) admitTableLock(a *ask) {
 	if slices.ContainsFunc(y.locks, func(l tableLock) bool { return l.call < floor && l.mode.Covers(a.mode) }) {
 		return
 	}
-	if y.locks = append(y.locks, tableLock{c.first, a.mode}); len(y.locks) > 1 {
+	if y.locks = append(y.locks, tableLock{c.first, a.mode, c.savepoint}); len(y.locks) > 1 {
 		a.total = y.most()
 	}
+}
+
+// spares reports whether c needs no room for keys in a mode, because of a table lock that no rollback can take without c.
+func (y *tally) spares(c *Call, mode keyspace.Mode) bool {
+	return slices.ContainsFunc(y.locks, func(l tableLock) bool {
+		return l.mode.Covers(mode) && l.savepoint <= c.savepoint && c.txn.openCall(l.call) == nil
+	})
 }
 
 // inheritRanges ends an Attach. A call or a rollback that was cut short has left its range in only some of the shards,
@@ -119,7 +127,7 @@ func (t *Txn) inheritRanges(shards int) {
 			y := r.tally
 			for bit, mode := range keyspace.Modes {
 				if r.found.GetWholeModes()>>bit&1 != 0 && isLastPart(rangeOf{tally: y, mode: mode}) {
-					y.locks = append(y.locks, tableLock{t.lastCall, mode})
+					y.locks = append(y.locks, tableLock{call: t.lastCall, mode: mode})
 				}
 			}
 			for _, call := range r.found.GetRangeCalls() {

@@ -54,3 +54,28 @@ func TestATableLockFromAfterASavepointMakesNoRoomForAnEarlierCall(t *testing.T) 
 		t.Errorf("its first two keys: %v; the table: %v; its third and fourth keys: %v", *first, *table, *second)
 	}
 }
+
+// Rule 9.6. The waiting call cannot rely on the table lock, but the later one can.
+func TestATableLockSparesALaterCallThoughOneFromBeforeItsSavepointIsOut(t *testing.T) {
+	d := newBed(1, time.Millisecond)
+	d.setLimits(held.Limits{Budget: 3})
+	a, inWay := d.begin(d.Clients[0]), d.begin(d.Clients[1])
+	inWay.lockSpread(keyspace.Shared, ignore, keyIn(0, 0))
+	d.run(100 * time.Millisecond)
+	_, first := a.launch(lockAllOf(exclusively(spread, []keyspace.Key{keyIn(0, 0)})))
+	d.run(10 * time.Millisecond)
+	a.Savepoint()
+	_, table := a.launch(func(c *holder.Call) error { return c.SetTable(64, spread, keyspace.Shared) })
+	d.run(10 * time.Millisecond)
+	var covered []keyspace.Key
+	for shard := range 10 {
+		covered = append(covered, keyIn(1+shard, 0))
+	}
+	reads := holder.Request{Table: spread, Mode: keyspace.Shared, Keys: covered}
+	_, second := a.launch(lockAllOf(reads, exclusively(spread, []keyspace.Key{keyIn(20, 0), keyIn(21, 0)})))
+	d.run(10 * time.Millisecond)
+	_, third := a.launch(lockAllOf(reads, exclusively(spread, []keyspace.Key{keyIn(22, 0)})))
+	if d.run(time.Second); *first != errStillOut || *table != nil || *second != nil || !errors.Is(*third, holder.ErrLimit) {
+		t.Errorf("its first key: %v; the table: %v; its second and third keys: %v; its fourth: %v", *first, *table, *second, *third)
+	}
+}
