@@ -69,7 +69,7 @@ func (s *Stamp[ID]) increment(ctx context.Context, conn *pgx.Conn, set string, a
 	statements = s.statements(s.openIncrement(locks), s.noteChanges(s.update(set, args), "", ""), args, locks)
 	opening, update := &statements[0], &statements[1]
 	opening.args = append(opening.args, s.recount(), s.keys)
-	if s.layout.movesRows {
+	if s.layout.showsTables {
 		update.sql = s.followMoves(s.update(set, args), len(update.args)+1)
 		update.args = append(update.args, s.table.Name, s.pin)
 	}
@@ -98,8 +98,10 @@ func (s Stamp[ID]) recount() string {
 }
 
 // followMoves is noteChanges for an increment that may move rows to other partitions. Parameter number first and the next are the table's name and the cluster's id.
+// The rows show whether the table has partitions, and not the layout, which may be that of an earlier table of the name.
 func (s Stamp[ID]) followMoves(sql string, first int) string {
 	return s.noteChanges(sql, ", tableoid as rowlock_relation", fmt.Sprintf(
-		", %[1]srowlock_stamp($%[2]d::text::regclass, $%[3]d, 'MOVED', array_agg(rowlock_relation), %[1]srowlock_texts(array_agg(rowlock_key)), null, null, null)",
+		`, case when bool_or(rowlock_relation <> $%[2]d::text::regclass) then
+			%[1]srowlock_stamp($%[2]d::text::regclass, $%[3]d, 'MOVED', array_agg(rowlock_relation), %[1]srowlock_texts(array_agg(rowlock_key)), null, null, null) end`,
 		s.layout.home, first, first+1))
 }

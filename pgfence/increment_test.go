@@ -72,6 +72,22 @@ func TestIncrements(t *testing.T) {
 			b.pauseAtRandom(1)
 			b.pauseAtRandom(2, 3)
 		},
+		"their stamp follows a row though its connection has looked up a table without partitions": func(b bank) {
+			conn, err := pgx.ConnectConfig(b.Context(), b.db.Config().ConnConfig)
+			b.must(err)
+			defer conn.Close(context.Background())
+			increment := func() {
+				txn := b.locks.Begin()
+				defer txn.Release(b.Context())
+				b.must(conn.SendBatch(b.Context(), b.increments(b.hold(txn, rowlock.Increment, 1), 1)).Close())
+			}
+			increment()
+			b.partitionByParity()
+			earlier := b.credit(1)
+			increment()
+			b.must(earlier())
+			b.wantBalances(12)
+		},
 		"their stamp follows a row that leaves their view": func(b bank) {
 			b.partitionByParity()
 			b.exec("create view low as select *, tableoid from accounts where balance <= 10")

@@ -18,7 +18,7 @@ type layout struct {
 	kind             kind
 	keyType          uint32
 	namesRows        bool   // an update of one row can be as in sql/single.sql
-	movesRows        bool   // an update may take a row to another partition, and RETURNING can show which
+	showsTables      bool   // RETURNING can show in which table or partition a row is
 	closing          string // the statement that follows it
 	opening, unstamp string // statements that each write sends along, in case it needs them
 	moves            moves
@@ -52,7 +52,7 @@ func (t Table[ID]) cachedLayout(ctx context.Context, conn *pgx.Conn) (layout, er
 func (t Table[ID]) lookUpLayout(ctx context.Context, conn *pgx.Conn) (layout, error) {
 	l := layout{forgotten: new(atomic.Bool)}
 	var lacksColumns bool
-	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.kind, &l.keyType, &l.namesRows, &l.movesRows, &lacksColumns)
+	err := conn.QueryRow(ctx, lookupSQL, t.Name, t.KeyType).Scan(&l.home, &l.kind, &l.keyType, &l.namesRows, &l.showsTables, &lacksColumns)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return layout{}, fmt.Errorf("pgfence: %s lacks the guard of this release: call Install", t.Name)

@@ -103,6 +103,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [An increment left its stamp in the wrong partition, on a connection that had known a plain table](a-stale-layout-left-a-stamp-behind.md) |
 |  | [Ranges of a sharded table can fill every node](ranges-of-a-sharded-table-can-fill-every-node.md) |
 |  | [Many TLS clients in a process that lacked CPU redialled without end](tls-clients-that-lack-cpu-redial-without-end.md) |
 |  | [A flash sale stopped the whole ledger](a-flash-sale-stopped-everyone.md) |

@@ -23,7 +23,7 @@ select (select case when pg_function_is_visible(oid) then '' else pronamespace::
     key.oid,
     knows_places and relkind <> 'v' and (select count(*) = 2 from pg_attribute
         where attrelid = top.oid and attname in ('tableoid', 'ctid') and has_column_privilege(attrelid, attnum, 'select')),
-    relkind in ('p', 'v') and exists (select from pg_attribute where attrelid = top.oid and attname = 'tableoid'),
+    exists (select from pg_attribute where attrelid = top.oid and attname = 'tableoid' and has_column_privilege(attrelid, attnum, 'select')),
     has_any_column_privilege(top.oid, 'update') and exists (
         select from pg_attribute, unnest('{select, update}'::text[]) as privilege
         where attrelid = top.oid and (attname = 'fence' or attname = 'tableoid' and privilege = 'select' and relhassubclass)
