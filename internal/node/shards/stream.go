@@ -3,6 +3,7 @@ package shards
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"rowlock/internal/cluster/placement"
 	"rowlock/internal/cluster/record"
@@ -31,8 +32,16 @@ const mostSpares = 3
 
 // sparesIn returns owner.Self.Spares: of the nodes that have a part in some shard, those whose addresses come next after its own.
 // So the logs that avoid one bad disk are spread, and stay where they are while other nodes come and go.
+// Nodes on its own host come last. They are likely to share its disk, and to lose their folders together with it.
 func sparesIn(m *placement.Map, own string) (spares []record.Owner) {
+	ownHost := own[:strings.LastIndexByte(own, ':')+1]
 	inTurn := func(x, y record.Owner) int {
+		if isNear := strings.HasPrefix(x.Addr, ownHost); isNear != strings.HasPrefix(y.Addr, ownHost) {
+			if isNear {
+				return +1
+			}
+			return -1
+		}
 		order := cmp.Or(cmp.Compare(x.Addr, y.Addr), cmp.Compare(x.ID, y.ID))
 		if wrapsAround := (x.Addr < own) != (y.Addr < own); wrapsAround {
 			return -order
