@@ -36,7 +36,7 @@ func printStatus(out io.Writer, s api.Status) error {
 		cmp.Or(s.Cluster, "(none)"), s.From, health(s), s.Serving, s.Shards, budgetOf(s.Defaults), s.Defaults.ExactLimit)
 	if len(s.Coordinators.Nodes) > 0 {
 		printCoordinators(out, s)
-		fmt.Fprintln(out, "keepers:", names(s.Keepers.All()))
+		fmt.Fprintln(out, "keepers:", keepersOf(s.Keepers))
 		printAwaitedKeepers(out, s)
 	}
 	if len(s.WithoutStandby) > 0 && s.MayHaveStandbys() {
@@ -68,6 +68,17 @@ func printCoordinators(out io.Writer, s api.Status) {
 	if s.Risk != "" {
 		fmt.Fprintln(out, "AT RISK:", s.Risk)
 	}
+}
+
+// keepersOf marks those that have been given up. Each stays on the list, and counts for its majority, until it has been replaced.
+func keepersOf(k record.Keepers) string {
+	all := slices.Clone(k.All())
+	for i := range all {
+		if slices.Contains(k.GivenUp, all[i].Addr) {
+			all[i].Name += " (given up)"
+		}
+	}
+	return names(all)
 }
 
 // printAwaitedKeepers names the silent ones that have not been given up.

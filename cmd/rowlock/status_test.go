@@ -36,6 +36,15 @@ func TestTheStatusShowsOverloadedClients(t *testing.T) {
 	}
 }
 
+func TestTheStatusMarksAKeeperThatWasGivenUp(t *testing.T) {
+	nodes := []record.Node{{Name: "n0", Addr: "a"}, {Name: "n1", Addr: "b"}}
+	s := api.Status{Coordinators: record.Coordinators{Nodes: nodes[:1]}, Keepers: record.FirstKeepers(nodes).GiveUp([]string{"b"})}
+	var out strings.Builder
+	if err := printStatus(&out, s); err != nil || !strings.Contains(out.String(), "keepers: n0, n1 (given up)\n") {
+		t.Errorf("it says:\n%s%v", &out, err)
+	}
+}
+
 func TestTheStatusNamesASickNodeAndWhatWasSeen(t *testing.T) {
 	for first, shards := range map[string][]int{": SLOW: n1 is sick and has 2 shards\n": {3, 4}, ": ready\n": nil} {
 		s := api.Status{Ready: true, Sick: record.Sick{{Name: "n1", Addr: "a", Seen: "it is late", Sheds: true}},
