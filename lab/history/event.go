@@ -133,7 +133,7 @@ type Details struct {
 	Cycle    [][2]TxnID `json:",omitempty"` // that a victim was told of: each waiter and its holder
 	Unlisted int        `json:",omitempty"` // how many more waits that cycle had
 
-	Error    string        `json:",omitempty"` // the text of ErrAborted, ErrUnavailable or an unknown error; or what went wrong in a scene
+	Error    string        `json:",omitempty"` // the text of ErrAborted, ErrUnavailable, ErrLimit, ErrInvalid or an unknown error; or what went wrong in a scene
 	Killed   bool          `json:",omitempty"` // with ErrAborted: an operator had been asked to kill the transaction
 	Ahead    time.Duration `json:",omitempty"` // of a Checked: it was HeldUntil, which promised so long from when it was called
 	Phase    Phase         `json:",omitempty"` // of a Verified: it is a step of a prepared transaction
