@@ -58,6 +58,27 @@ func TestMarksWaitInOrderWhileCommandsAreLate(t *testing.T) {
 	})
 }
 
+// A stream whose mark has been answered sends more, and its next mark a round trip later.
+func TestBusyStreamsAreAllAnsweredSoonOnceTheNodeKeepsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const streams, roundTrip = 1000, time.Millisecond
+		l := &markLine{t: t}
+		l.noteWait(time.Minute)
+		l.add(streams)
+		for range 200 * time.Millisecond / roundTrip {
+			away := l.answered() + streams - len(l.turns)
+			if time.Sleep(roundTrip); l.answered() >= streams {
+				break
+			}
+			l.add(away)
+		}
+		if l.answered() < streams {
+			t.Errorf("only %d have been answered", l.answered())
+		}
+		time.Sleep(time.Second) // for the line to empty
+	})
+}
+
 func TestAMarkThatJoinsLetsAnotherOutUnlessCommandsAreLate(t *testing.T) {
 	for waited, want := range map[time.Duration]int{0: 110, lateAfter: 55, 10 * lateAfter: 10} {
 		synctest.Test(t, func(t *testing.T) {

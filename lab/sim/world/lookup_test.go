@@ -72,10 +72,17 @@ func TestRepliesFromBeforeABreakDoNotPutOffTheNextConnection(t *testing.T) {
 
 // The client reaches only one owner, whose map is stale. It may not dial the third node, which owns nothing by that map.
 func TestNoCallIsCutOffFromAnOwnerThatAStaleMapHasHidden(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, 60 * time.Millisecond} { // a far client is still dialling when CUT_OFF comes
+		t.Run(roundTrip.String(), func(t *testing.T) { hideOwnerByStaleMap(t, roundTrip) })
+	}
+}
+
+func hideOwnerByStaleMap(t *testing.T, roundTrip time.Duration) {
 	d := newSmallBed(Config{Nodes: 3, Shards: 2})
 	stale, former := d.etcd.shards[0].owner.node, d.etcd.shards[1].owner.node
 	next := d.Nodes[slices.IndexFunc(d.Nodes, func(n *Node) bool { return n != stale && n != former })]
 	c := d.AddClient(holder.DefaultLease, stale.Name)
+	d.Reroute(c.Host, next.Host, roundTrip)
 	d.run(time.Second)
 	settlement, payment := d.begin(c), d.begin(c)
 	settlement.Durable = true
