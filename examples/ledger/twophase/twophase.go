@@ -276,7 +276,8 @@ func hasCode(err error, code string) bool {
 func Transient(err error) bool {
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 		const rolledBack, shutDown, lockTimeout, idleTooLong = "40", "57P", "55P03", "25P03"
-		return strings.HasPrefix(e.Code, rolledBack) || strings.HasPrefix(e.Code, shutDown) || e.Code == lockTimeout || e.Code == idleTooLong
+		const noServer = "08P01" // which PgBouncer says while its database restarts
+		return strings.HasPrefix(e.Code, rolledBack) || strings.HasPrefix(e.Code, shutDown) || e.Code == lockTimeout || e.Code == idleTooLong || e.Code == noServer
 	}
 	_, broken := errors.AsType[*net.OpError](err)
 	return broken || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || errors.Is(err, pgconn.ErrConnClosed) || errors.Is(err, errGivenUp)

@@ -18,6 +18,7 @@ public final class RowlockException extends RuntimeException {
     YIELD,
     /** After this and the rest, the call has changed nothing, and the transaction lives on. */
     CONFLICT,
+    /** One exception: at {@link Options#deadline} a grant can win the race. The transaction can then only be released, which frees that too. */
     TIMEOUT,
     LIMIT,
     INVALID
