@@ -16,7 +16,7 @@ Read [the architecture](../docs/internals/architecture.md) first. The core has b
 | [the-third-core](the-third-core.md) | [a-clients-state](a-clients-state.md), [a-nodes-state](a-nodes-state.md), [the-contract-audited](the-contract-audited.md) |
 | The data path has no pointers, and a fast path for short transactions. | [trial-of-the-data-path](trial-of-the-data-path.md) | [records](records.md), [thin-grants](thin-grants.md), [spinning](spinning.md) |
 | The coordinators find deadlocks, without the clients. | [searchers](searchers.md) | [silent-clients](silent-clients.md) |
-| Queues go by age, and nobody waits long while holding others up. | [queues-by-age](queues-by-age.md) | [long-queues](long-queues.md), and the earlier [yielding](yielding.md) and [jams](jams.md) |
+| Queues go by age, and nobody waits long while holding others up. | [queues-by-age](queues-by-age.md) | [long-queues](long-queues.md), and the earlier [yielding](yielding.md) and [gates](gates.md) |
 | Only long transactions are mirrored to a standby. | [trial-of-standbys](trial-of-standbys.md) | [mirroring](mirroring.md), [placing-standbys](placing-standbys.md), [prepared-transactions](prepared-transactions.md) |
 | There is one cluster, and it replaces its own coordinators. | [trial-of-the-coordinators](trial-of-the-coordinators.md) | [keepers](keepers.md), [seats](seats.md), and the earlier [leases-from-memory](leases-from-memory.md) |
 | Clients refuse an overload, and relays batch packets. | [admission](admission.md) | [the-brief-on-its-machines](the-brief-on-its-machines.md) |
@@ -193,6 +193,7 @@ These entries were written for the present core.
 | [recovery-checked-from-outside](recovery-checked-from-outside.md) | the same for prepared locks through power cuts, with a checker that is now kept: it found a needless yield |
 | [changed-tests-reviewed](changed-tests-reviewed.md) | which of the changed tests and checkers are as strict as before, and which are looser than the contract |
 | [logs-and-leases-read-again](logs-and-leases-read-again.md) | a second reading of the quick lease, the log of prepared locks, shared transactions, phases, and the tests that changed with them |
+| [weakened-rules-read-again](weakened-rules-read-again.md) | every rule against that of b8a2a260, the last changes to checkers, and the leads of wrong answers |
 | [spares-relays-and-ranges-read-again](spares-relays-and-ranges-read-again.md) | a second reading of spare disks, one connection to a relay, sharded ranges, the plain contract, and the tests and checkers that changed with them |
 | [checking-the-ported-tests](checking-the-ported-tests.md) | the tests that went with the second core, and a first count of its open bugs |
 | [the-bugs-that-were-open](the-bugs-that-were-open.md) | each of the 73 bugs that were open at ae9974d2: fixed, ended by a changed rule, or open |
@@ -209,7 +210,7 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 | [exact-keys](exact-keys.md) | *gone:* a hash table, an ordered tree, and sorted runs |
 | [queues](queues.md) | *carried over:* nobody starves, and a range blocks nothing outside itself |
 | [hot-keys](hot-keys.md) | replaced: first come, first served |
-| [jams](jams.md) | *carried over:* holders go first, and newcomers need a permit |
+| [gates](gates.md) | *carried over:* holders go first, and newcomers need a permit |
 | [hotspots](hotspots.md) | *carried over:* a jam among a few keys gets a gate of its own |
 | [yielding](yielding.md) | *carried over:* a transaction that is stuck steps aside for those whom it holds up |
 | [herds](herds.md) | *carried over:* a settlement's waiters go over a while, not all at once |

@@ -56,7 +56,7 @@ It stalled etcd for 12 s and not for five minutes. A victim or a yield counts as
 
 ## After the fixes
 
-The jams came from the short ranges in this load: [jams.md](jams.md#a-few-ranges-brought-the-jam-back) tells how that was found, and the two changes that it took.
+The jams came from the short ranges in this load: [gates.md](gates.md#a-few-ranges-brought-the-jam-back) tells how that was found, and the two changes that it took.
 
 11. After the first change, run 7's kill of a settlement's owner at 40,000 a second cleared within 2 s, with no violation. But run 10 **jammed as before**, with 62,000 calls waiting.
 12. After the second, run 10 cleared 9 s after the loss had ended, and no `Run` failed. During the loss one deadlock of 612 stood for 2.38 s, and three yields held nobody up.
@@ -84,7 +84,7 @@ It caught all eight bugs that were planted for it.
 
 The one that did not hold flagged 51 yields. All were to the shards of a killed node that held a settlement, within its longer lease of 1.2 s, where the checker allowed 1 s. That limit was left as it was.
 
-- **It found a jam on sharded tables that never cleared**, after a burst and once after a plain kill. [That is mended](jams.md#sixty-four-gates-are-too-many-for-a-small-table). The burst now clears within 2 s on 16 cores, and in 5 to 6 s on six.
+- **It found a jam on sharded tables that never cleared**, after a burst and once after a plain kill. [That is mended](gates.md#sixty-four-gates-are-too-many-for-a-small-table). The burst now clears within 2 s on 16 cores, and in 5 to 6 s on six.
 - **It found a call that yielded and kept its keys**, 8 times in 24,000 yields. `0f7aa16` mends the case that a simulation reproduced. It has not been seen since, in too few runs to be sure.
 - Two victims of 7,475 were on a cycle through a call that had timed out at a client that was cut off, and whose withdrawal had not arrived. The guarantees now say so.
 - On a machine with a load of up to 147, before the first fix, whole tables jammed too, 28 transactions lost their leases and were told, and two yields did not come.

@@ -126,9 +126,9 @@ and 11,000 to 38,000 transactions failed. In the second half it completed 12,200
 
 These still miss their targets.
 
-- A burst on sharded tables makes a knot. `deep --sharded --callers 3000` took 6 to 7 s to undo it, in three runs. [The journal](jams.md#sixty-four-gates-are-too-many-for-a-small-table) has a faster rule, and why it was not chosen.
+- A burst on sharded tables makes a knot. `deep --sharded --callers 3000` took 6 to 7 s to undo it, in three runs. [The journal](gates.md#sixty-four-gates-are-too-many-for-a-small-table) has a faster rule, and why it was not chosen.
 - After an idle holder has stalled transactions that may not yield, the first 1 to 4 s are slow. So are the first 3 s after 100,000 callers start at once.
-- With short ranges among the calls, the simulated rate [falls as callers are added](jams.md#what-is-left) past a thousand.
+- With short ranges among the calls, the simulated rate [falls as callers are added](gates.md#what-is-left) past a thousand.
 - Waiters that may not yield, at one in 20, raised the others' median by 1.2 times in two runs. 7 to 8% of the bystanders wanted their keys and timed out.
 
 ## Targets

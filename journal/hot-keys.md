@@ -4,7 +4,7 @@
 - **Options.** First come, first served; the oldest transaction first; or first whoever blocks the most others.
 - **Choice.** First come, first served.
 - **Deciding number.** The others gained at most 4%, in simulated time.
-- **Status.** It is replaced by [jams](jams.md). This page compared the orders only with tables locked in order, where no jam can form.
+- **Status.** It is replaced by [gates](gates.md). This page compared the orders only with tables locked in order, where no jam can form.
 
 *The code of what lost.* All three orders are in 3179c3f.
 

@@ -12,7 +12,7 @@ The ways to keep one gate open were a line or two each, and have no commit.
 ## How we knew
 
 In a soak, the bystanders' p99 stayed high long after each fault, and only in the table of the bank's accounts. A transfer there reads two accounts and then updates them.
-Near the limit of the busiest account, its readers deadlock as they upgrade, and others queue behind them. That is a real jam, and [the gate](jams.md) rightly held it down.
+Near the limit of the busiest account, its readers deadlock as they upgrade, and others queue behind them. That is a real jam, and [the gate](gates.md) rightly held it down.
 But a gate serves its line in order, so everyone in the table was served at the rate of its hottest account. We had built a way for one caller's trouble to reach bystanders.
 
 ## First we tried to keep the gate open

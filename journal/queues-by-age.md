@@ -12,7 +12,7 @@ Figures in real time come from a virtual machine with a load average of 20 to 50
 
 ## What was kept, and what went
 
-Holders first, bounded passing, confinement, [gates](jams.md), [hotspots](hotspots.md), tails and the wake queue are as they were. These are simpler:
+Holders first, bounded passing, confinement, [gates](gates.md), [hotspots](hotspots.md), tails and the wake queue are as they were. These are simpler:
 
 | before | now |
 | --- | --- |

@@ -4,7 +4,7 @@
 - **Options.** No reservations; reserve everything; reserve nothing while a range blocks the call; or reserve only inside that range.
 - **Choice.** The last.
 - **Deciding number.** None: the first three break the contract. Handing on a hot key takes 7.6 µs with 10 waiting, and 8.3 µs with 10,000.
-- **Status.** It stands. [backlogs](backlogs.md) and [jams](jams.md) amend who goes first.
+- **Status.** It stands. [backlogs](backlogs.md) and [gates](gates.md) amend who goes first.
 
 *The code of what lost.* The other options were not built, so they have no commit.
 

@@ -70,7 +70,7 @@ The older versions stop long before the kill, because waiters keep their keys an
 
 ![The completed rate against callers](figures/second-core/callers.svg)
 
-The rate also holds on sharded tables, beside a settlement or 100,000 idle holders, and with a round trip of 2 ms. [The journal](jams.md#every-shape-at-the-end-of-the-round) has a run of each.
+The rate also holds on sharded tables, beside a settlement or 100,000 idle holders, and with a round trip of 2 ms. [The journal](gates.md#every-shape-at-the-end-of-the-round) has a run of each.
 When 100,000 callers start at once, the first seconds are slow. Over the whole run they completed 7,000 a second (6,700 to 7,800), and 10,000 to 24,000 transactions failed.
 
 ## Large transactions

@@ -4,7 +4,7 @@
 - **Options.** Ration probes harder; use detectors alone; or keep probes, and sweep all owners when those are too slow.
 - **Choice.** The last.
 - **Deciding number.** A tangle of 500 was not done in 10 s with probes alone, and took 33 to 578 ms with sweeps.
-- **Status.** It is replaced by [searchers](searchers.md). Before that, [sweeps-first](sweeps-first.md) had replaced most of the rationing, and [jams](jams.md) the excuses.
+- **Status.** It is replaced by [searchers](searchers.md). Before that, [sweeps-first](sweeps-first.md) had replaced most of the rationing, and [gates](gates.md) the excuses.
 
 *The code of what lost.* Probes alone are in 43689b1, the harder rationing in the parent of 9d07fbe, and the detectors in e26e961.
 

@@ -12,5 +12,6 @@ But a rollback can take that lock and leave the first call, so its key was recor
 **Fix.** A count relies only on the ranges that the earliest of its calls may rely on.
 
 **Cost.** While that earlier call is out, a later call's keys inside such a range need room too, and it can get `ErrLimit` for them. Rule 9.6 now says so. To be exact, each key of a count would have to carry its own call's savepoint.
+For `LockTable` that broke a promise of b8a2a260, so [the client now leaves out the keys that a table lock spares their own call](../weakened-rules-read-again.md#rule-96).
 
 **Test.** `TestATableLockFromAfterASavepointMakesNoRoomForAnEarlierCall` in `lab/sim/world`.

@@ -13,6 +13,6 @@ The stale node learned from the searchers that the shard was served, and took th
 
 **Not chosen.** A client could dial the addresses that it has seen in a map, since those are different nodes. That misses an owner which had no shard before.
 
-**Cost.** A cycle behind such a call can stand 0.3 s longer, if the client cannot reach the new owner either.
+**Cost.** A cycle behind such a call can stand 0.3 s longer, if the client cannot reach the new owner either. [That has been checked](../weakened-rules-read-again.md#rule-127).
 
 **Test.** `TestNoCallIsCutOffFromAnOwnerThatAStaleMapHasHidden` in `lab/sim/world`.

@@ -25,18 +25,13 @@ Its record is gone, and allowed two causes: rule 4.6, or [a call that had steppe
 First calls that waited for up to 0.5 s for free keys have been [traced and fixed](a-handful-was-kept-outside-after-a-jam.md). The wait of 0.83 s may have been the same.
 Two tests [lost a lease in one run](../stalls-in-tests-that-allow-no-abort.md#stalls-under-the-race-detector) under the race detector.
 
-**Leads from model-run readings, not reproduced.** A connection's cached layout could miss that `search_path` now leads to a partitioned table.
-An `Attach` that is cut short by `Close` may say `ErrAborted` of a whole transaction, and one that meets a full owner says `ErrLimit` after it has aborted the earlier client.
-
 **In CI at cdfc2c1b, under the race detector and beside six other lanes.** `TestASilentClientLosesJustTheLocksThatAHolderWaitsFor` once granted a newcomer the lock of a silent client. By the code, a newcomer's wait counts once its own client has been quiet for a moment. 200 more runs without the detector passed.
 `TestATransactionMayHaveOnlySoManyCallsWaiting` once lost its lease as 65,536 calls returned together, in the process that is also its node. Neither is traced. Both are unchanged, and their lane now runs by itself.
 
-**Leads from a model-run reading of the clients at de84848f, not tried.**
+**Leads from model-run readings.** [Those of wrong answers have been followed up](../weakened-rules-read-again.md#the-leads). These two can only cost time or a transaction, and were not tried:
 
-- A late copy of a `Prepare` that was refused with `INVALID_ARGUMENT` may still succeed. Only rollbacks remember refusals.
-- Java does not count part of a long answer as a sign of life, as TypeScript does. Its `TIMEOUT` says that nothing changed, though a grant can win the race with `Options.deadline`.
+- Java does not count part of a long answer as a sign of life, as TypeScript does.
 - A node that has never passed a stream on has no addresses to fall back on while etcd is away.
-- `twophase.Transient` does not know PgBouncer's 08P01, so transfers may fail instead of being retried while a database restarts.
 
 **From model-run tests of de84848f and 2f8b2c89.** No fix was tried for these.
 
@@ -47,4 +42,4 @@ An `Attach` that is cut short by `Close` may say `ErrAborted` of a whole transac
 **In CI just after 432fcf41, under the race detector and beside a sweep on 24 cores.** `TestASilentClientLosesJustTheLocksThatAHolderWaitsFor` failed again, and so did `TestACycleThatATimeoutHasOpenedHasNoVictim`. Both are unchanged.
 
 **In a model-run `chaos audit --api --crowds` of 337d7d4d, on a busy machine.** A call of the public API got `ErrLimit` in a sharded table whose limit was 8. Its transaction had named 7 distinct keys there, 8 with a repeat, and no range. Three of its calls were out at once, and a killed node had come back a second before.
-The history does not keep the error's text, so it may have been for memory. Eleven more runs, which did log that text, did not repeat it. Nor did [250,000 such calls](../ranges-and-the-default-checked-from-outside.md) of the Go client and of shared transactions, through twelve faults.
+The history did not keep the error's text, as it does now, so it may have been for memory. [A reading found no other cause](../weakened-rules-read-again.md#the-errlimit-of-seven-keys). Eleven more runs, which did log that text, did not repeat it. Nor did [250,000 such calls](../ranges-and-the-default-checked-from-outside.md) of the Go client and of shared transactions, through twelve faults.

@@ -10,7 +10,7 @@ Ids: none (found later). State: fixed.
 
 **Fix.** A client's report that its transaction waits now says where the lead of its call is (`waits_at`). The owner does not call a wait deep if the lock in its way is a provisional grant that does not come before that lead, since rule 2 is about to give it back (`givesWay` in `locktable/provisional.go`). That includes the lead itself, which may have been granted since the report. So of the two calls only the one that is out of order gives way. A transaction with several calls out reports no lead, and a wait for it is deep as before.
 
-Two other fixes had been tried. Both mend the seed, and both make a commoner trouble worse: rule 3 is what lets a pile of calls on sharded tables drain after a stall (see [jams](../jams.md)).
+Two other fixes had been tried. Both mend the seed, and both make a commoner trouble worse: rule 3 is what lets a pile of calls on sharded tables drain after a stall (see [gates](../gates.md)).
 If a deep wait never makes a call give its parts back, no timing takes over 14 round trips. But that takes out the cure for a knot that never cleared.
 If a call tosses a coin from its third deep wait on, the worst timing takes 44. But in the scene of `TestAJamOnShardedTablesClears` the pile then took 3 s to drain in place of 2 s, and after a stall of 3 s nearly 5 s in place of 4 s.
 

@@ -13,7 +13,7 @@ import "cmp"
 //  3. Nor do they in a table that has shown that it carries many holders who do not meet. A call that spans a dozen shards
 //     would otherwise find one of their gates empty nearly every time. More permits would let in a burst at any other table.
 //
-// Whole tables do worse under these rules: see journal/jams.md.
+// Whole tables do worse under these rules: see journal/gates.md.
 
 const (
 	// The permits hold steady when one holder in five has been in a deep wait.
