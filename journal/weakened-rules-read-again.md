@@ -67,6 +67,9 @@ Accepted.
 | the oracle | It has not changed since 10463bdc. d16f9a84, 478beefb and ab209348 came just before. They loosen times that no rule sets, and a pass that rule 13.3 requires. A known cause still fails its seed. |
 | one list, one heap and one interval tree | No fault found in 713cba79, ef889c19, 6e52c50c, f00541dc, 64d1af0a or c7680746. A list now points into itself, so a copy would be a bug. With a mutex put into it, `go vet` finds no copy in the core or the client. |
 
+`TestACallThatSpansShardsIsPassedAtMost64Times` fails under some other seeds, and that breaks no promise. It adds up the passes at all of a call's keys, where rule 4.3 bounds those at one.
+In 48 runs the sum reached 71, and 66 at b8a2a260. At one key the most were 50 and 47.
+
 ## The leads
 
 | lead | outcome |
