@@ -4,7 +4,7 @@
 - **Options.** Make a doomed wait cheap at its owner; let it wait in its client; or slow the retries, by a backoff or by what the owner measures.
 - **Choice.** The first and the last. Neither is enough alone.
 - **Deciding number.** The orders' p99 is 4.1 to 7.1 ms where the owner can carry the first attempts, and 76 to 220 ms where it cannot. Nobody fails, and the jam ends with the rush.
-- **Status.** It stands. The goal was three times the calm p99, and is [missed](#what-is-left).
+- **Status.** It stands. The goal was three times the calm p99, and is [missed](#what-is-left). Where the owner cannot carry the rush, [a line in the client](a-line-for-a-rush.md) has since been added.
 
 *The code.* 581543c7 has the first pause, which lost to that of 366d985a. The variants without one part are a changed line each. All measurements and checks here were model-run.
 
@@ -104,7 +104,7 @@ Of 30,000 simulated seeds, eight failed before and eight after.
 
 - **The rush itself.** Even patient buyers take the p99 to 2.6 times its calm value, and each that times out adds a withdrawal, a release and a second attempt. Together they take three quarters of the owner's reading thread on our machine. An owner that cannot carry them is overloaded until they stop, for a second or two.
   An owner could decline to queue a call that is sure to time out, which would save about half of that. Its client would then have to ask again once anybody waited for its transaction. That was not built.
-- **Retries that cannot be slowed.** A deadline on each attempt allows a pause of 0.25 s, and a retry within one transaction none: [that bug is open](bugs/retries-under-deadlines-are-hardly-slowed.md).
+- **Retries that cannot be slowed.** A deadline on each attempt allows a pause of 0.25 s, and a retry within one transaction none: [that bug has since been fixed](bugs/retries-under-deadlines-are-hardly-slowed.md).
 - **An account at ten times its capacity** still costs its bystanders four times their calm p99, and six times with merchants, if node and generator share cores. That is the collectors, which mark 20,000 waiting callers. With `GOGC=off` in both, single runs had 0.97 and 2.1 ms, against 2.3 and 3.6, and 0.96 when calm.
   With cores of their own and one of the two collectors on, they had 1.2 to 1.3 ms and 2.4 ms. With both on, five runs on another machine had 1.7 to 2.7 ms and 3.7 to 7.2 ms. In the sale, `GOGC=400` gave 5.9 and 6.9 ms against 7.4 and 22 on a busy host. A node now [collects less often while its heap grows](#fewer-collections-in-a-rush).
 - **Calling callers back** when their queue has room would spare the retries that come during the rush, a quarter of its attempts. It needs a new message, and state for each caller at both ends. It was not built.

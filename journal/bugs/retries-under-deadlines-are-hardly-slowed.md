@@ -1,6 +1,6 @@
 # Retries under deadlines are hardly slowed
 
-Ids: none (found later). State: open.
+Ids: none (found later). State: fixed.
 
 **Found by** a model-run test of [the fix for flash sales](../flash-sales.md).
 
@@ -11,4 +11,8 @@ Ids: none (found later). State: open.
 
 No pause can slow first attempts either. At 12,500 a second those took others' p99 to 76 to 220 ms in eight runs of ten on one machine.
 
-**Test.** `TestAFlashSaleUnderShortDeadlinesSparesOtherOrders` in `lab/sim/world/sale_test.go`.
+**Fix.** Such calls [wait in a line of their own](../a-line-for-a-rush.md) while their owner is behind, and time out there. That needs no pause. For TypeScript and Java the line is in the node that takes their requests; that was not measured.
+
+**Cost.** A cycle through a call in that line may end by the call's timeout, of at most 1 s, and not by a victim.
+
+**Test.** `TestAFlashSaleUnderShortDeadlinesSparesOtherOrders` and `TestCallsThatAreRepeatedInOneTransactionSpareOtherOrders` in `lab/sim/world/sale_test.go`.

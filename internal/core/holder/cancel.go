@@ -15,6 +15,9 @@ func (h *Holder) Withdraw(c *Call, now clock.Time) {
 	if c.op.locks() {
 		c.assumePause()
 	}
+	if p := c.waitingPart(); p != nil && p.request.staysInRush() {
+		h.leaveRush(c, p.request)
+	}
 	if c.state != asking || !c.keepsLateGrant() || !c.hasAllOut() {
 		h.fail(c, ErrWithdrawn)
 		return

@@ -19,10 +19,10 @@ import (
 type sale struct {
 	*bed
 	saleShape
-	lastSale             map[keyspace.Key]time.Duration // by item
-	sold                 map[keyspace.Key]int
-	timeouts             int
-	opened, longestPause time.Duration
+	lastSale              map[keyspace.Key]time.Duration // by item
+	sold                  map[keyspace.Key]int
+	timeouts, unexplained int // the second had no blocker
+	opened, longestPause  time.Duration
 }
 
 type saleShape struct {
@@ -31,6 +31,7 @@ type saleShape struct {
 	patience   time.Duration
 	byDeadline bool
 	byBegin    bool
+	repeats    bool  // a call that has timed out is made again in the same transaction, so no release can pause
 	sharded    bool  // the stock is in a sharded table
 	merchants  int64 // if not zero, the other row of an order or a buyer is one of so many
 	buyer      func(shop, rows, item holder.Request) steps
@@ -108,7 +109,12 @@ func (s *sale) takeSteps(t *txn, left steps, deadline time.Duration, then func(e
 		c.Timeout = patience
 	}
 	t.start(c, invalid, func(err error) {
+		if errors.Is(err, holder.ErrWithdrawn) && c.StoppedBy == nil {
+			s.unexplained++
+		}
 		switch {
+		case s.repeats && errors.Is(err, holder.ErrWithdrawn):
+			s.takeSteps(t, left, deadline, then)
 		case err != nil:
 			then(err)
 		case len(left) == 1:
@@ -181,6 +187,7 @@ func TestAFlashSaleSparesOtherOrders(t *testing.T) {
 		"merchants, one call": {items: 6, patience: usual, buyer: inOneCall, merchants: 5000},
 		"sharded":             {items: 6, patience: usual, buyer: itemLast, sharded: true},
 		"by Begin":            {items: 6, patience: usual, buyer: itemLast, byBegin: true},
+		"repeated calls":      {items: 6, patience: usual, buyer: itemLast, repeats: true},
 		"deadlines":           {items: 6, patience: usual, buyer: itemLast, byDeadline: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -207,11 +214,19 @@ func TestAFlashSaleSparesOtherOrders(t *testing.T) {
 }
 
 func TestAFlashSaleUnderShortDeadlinesSparesOtherOrders(t *testing.T) {
-	suite.KnownIssue(t)
 	t.Parallel()
 	_, orders, calm := runSale(saleShape{items: 6, patience: 30 * time.Millisecond, buyer: itemLast, byDeadline: true})
 	if p99 := orders.quantile(0.99); p99 > 3*calm {
 		t.Errorf("the orders' p99 was %v, and is %v", calm, p99)
+	}
+}
+
+func TestCallsThatAreRepeatedInOneTransactionSpareOtherOrders(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	s, orders, calm := runSale(saleShape{items: 6, patience: 40 * time.Millisecond, buyer: itemLast, repeats: true})
+	if p99 := orders.quantile(0.99); p99 > 3*calm || s.total() < s.items*buyersPerItem {
+		t.Errorf("the orders' p99 was %v, and is %v; %d buyers have finished", calm, p99, s.total())
 	}
 }
 
@@ -239,6 +254,9 @@ func TestFewCallersPauseOnlyBriefly(t *testing.T) {
 	}
 	if s.run(time.Second); s.longestPause == 0 || s.longestPause > callers*time.Millisecond {
 		t.Errorf("after %d timeouts of %d callers, the longest pause was %v", s.timeouts, callers, s.longestPause)
+	}
+	if s.unexplained > 0 {
+		t.Errorf("%d timeouts named no blocker", s.unexplained)
 	}
 }
 
