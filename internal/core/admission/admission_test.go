@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -139,8 +140,11 @@ func TestASurgeEndsForAFixedNumberOfWorkers(t *testing.T) {
 }
 
 func TestASurgeEndsForWorkersThatBackOff(t *testing.T) {
-	suite.KnownIssue(t)
-	wantSurgeToEnd(t, 30_000, 100*time.Millisecond)
+	for _, peak := range []int{2000, 10_000, 30_000, 50_000} {
+		for _, backoff := range []time.Duration{50, 100, 200, 250, 333, 500} {
+			t.Run(fmt.Sprint(peak, " ", backoff*time.Millisecond), func(t *testing.T) { wantSurgeToEnd(t, peak, backoff*time.Millisecond) })
+		}
+	}
 }
 
 func TestALargeBurstMayTakeSecondsToBegin(t *testing.T) {
