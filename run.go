@@ -23,7 +23,7 @@ const (
 // or ErrUnavailable, Run backs off and calls it again, until ctx ends. A retry keeps its age and the count of
 // the keys locked so far, so it does not lose every deadlock. A victim that had to queue for the locks it got
 // is likely one of a crowd, and pauses longer: up to 2 s. If the client itself has no room (see WithMaxOpen), Run returns
-// that ErrUnavailable at once.
+// that ErrUnavailable without a retry.
 //
 // The transaction may yield (see WithYield). If f fails with ErrYield, Run releases, waits holding nothing until the
 // obstacle has gone, and calls f again. That wait counts as a call for locks under WithLockTimeout.
@@ -41,6 +41,11 @@ func (c *Client) Run(ctx context.Context, f func(context.Context, *Txn) error, o
 	var backoff holder.Backoff
 	for {
 		err := attempt(ctx, t, f)
+		if t.owesPause.Load() {
+			if ended := t.pause(ctx); ended != nil && err != nil {
+				return fmt.Errorf("%w, after: %w", ended, err)
+			}
+		}
 		var pause time.Duration
 		switch {
 		case err == nil:

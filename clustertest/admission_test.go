@@ -117,6 +117,46 @@ func TestCallersThatRetryAtOnceAllFinish(t *testing.T) {
 	callers.Wait()
 }
 
+func TestRunPausesARefusedCallerOutsideItsFunction(t *testing.T) {
+	t.Parallel()
+	c, table := dial(t, shared, rowlock.WithBurst(1)), newTable()
+	control, shard := driver.UnwrapClient(c).Admission, table.Shard(c.Shards())
+	for range 100 {
+		control.Enter(shard)
+	}
+	for now := clock.Now(); len(pauseOf(t, control)) == 0; now = now.Add(time.Hour) { // the last review is never followed by another
+		for range 100_000 {
+			control.Admit(shard, now)
+		}
+	}
+	for pauseOf(t, control)[0] < 5*time.Second {
+	}
+	for calls, want := range []error{rowlock.ErrUnavailable, context.DeadlineExceeded} { // one that spins inside pauses there
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		wantErr(t, c.Run(ctx, func(ctx context.Context, txn *rowlock.Txn) (err error) {
+			for range calls + 1 {
+				_, err = txn.Lock(ctx, table, x, rowlock.Int(1))
+			}
+			wantErr(t, err, want)
+			return err
+		}), context.DeadlineExceeded)
+		cancel()
+	}
+}
+
+// pauseOf adds a refused caller, and returns its pause if it has one. That lasts until the test ends.
+func pauseOf(t *testing.T, control *admission.Control) []time.Duration {
+	told := make(chan []time.Duration, 2)
+	go func() {
+		control.SlowRetry(func(pause time.Duration, _ <-chan struct{}) {
+			told <- []time.Duration{pause}
+			<-t.Context().Done()
+		})
+		told <- nil
+	}()
+	return <-told
+}
+
 func TestMaxOpenAndBurstMustBePositive(t *testing.T) {
 	_, noBurst := rowlock.Dial(soon(t), shared.Seeds(), rowlock.WithBurst(0))
 	wantErr(t, noBurst, rowlock.ErrInvalid)
