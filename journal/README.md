@@ -88,6 +88,7 @@ These entries were written for the present core.
 | [queues-by-age](queues-by-age.md) | queues go by the age of calls; any lock of 100 ms is long, and gates are told which still move |
 | [long-queues](long-queues.md) | whoever must queue for a hot key for long waits on that key alone, may yield, and keeps its turn |
 | [a-line-for-a-rush](a-line-for-a-rush.md) | impatient calls for a key where others have timed out wait in their client while its owner is behind |
+| [what-a-refusal-costs](what-a-refusal-costs.md) | a refused caller pauses outside its function, and a surge ends for workers that back off |
 | [flash-sales](flash-sales.md) | callers that time out by the thousand are told to pause, and a moving tail has no edges |
 | [weakened-rules-of-the-queues](weakened-rules-of-the-queues.md) | three rules are restored at a cost in speed, and two give way |
 | [hot-keys-far-away](hot-keys-far-away.md) | in a crowd a call waits at one key, so that overloaded keys stay busy and cost the others little |

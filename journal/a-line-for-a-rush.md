@@ -33,7 +33,7 @@ Those p99s are of the sale's first 4 s. A cheaper wait would only move the edge,
 2. A call for a rushed key whose timeout or deadline is within 1 s stands in a line of its own, behind all other calls.
 3. One leaves for each such call that is granted, and one more in each round trip. The oldest goes first, unless it has used half its patience.
 4. A call that times out in the line sends nothing, so its transaction's thin grants stay thin. It takes a pause, by the pace at which the key has served this client.
-5. It may end there only if the owner has named a blocker of the key since it began. Otherwise it is sent after all. So its error names a blocker, and it cannot time out at a key that has been free all along.
+5. It may end there only if the owner has named a blocker of the key since it began. Otherwise it is sent after all, so that its error names one, or it gets a key that is free. While that call's answer is on its way, others name the last blocker that is known.
 
 [An earlier trial](flash-sales.md#each-part-alone) sent four calls for a key, and let the rest wait in the client. It was dropped for four faults, and this design avoids them as follows.
 
@@ -48,6 +48,7 @@ Only a call for up to 64 keys of one table and shard stands in the line. A `Lock
 
 - *That the last pause which the owner gave would do for those who time out in the line.* The owner then sees few timeouts and gives none, and the buyers' other calls fill it.
 - *That a `PING` is needed whenever no reply is due.* Any reply ends that state, so each `PING` brought more, up to 80,000 a second. The orders' p99 was 40 to 300 ms. There is now at most one for a round trip.
+- *That every call without a fresh blocker could be sent after all.* Under deadlines of 30 ms a late answer then brought more such calls, and the orders' p99 was 61 ms.
 - *That the key's pace is enough for the pause.* At a key that had stopped, 100 callers then paused for 0.8 s. A link now lets one return each millisecond in any case.
 
 ## What is left

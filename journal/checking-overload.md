@@ -3,7 +3,7 @@
 - **Problem.** The rules for [jams](jams.md) and [flash sales](flash-sales.md) had been tried only by their authors.
 - **Method.** A model-run check by a reader who had not written them. It lasted 30 minutes, where an hour was intended, and made about 60 runs of 4 to 14 s.
 - **Found.** Two loads that the new rules treated worse than b8a2a260 did, and one that never recovered in either version.
-- **Status.** The two are fixed. The third is fixed for quick retries, and [open for slow ones](bugs/workers-that-back-off-keep-a-surge-going.md).
+- **Status.** The two are fixed. The third is fixed for quick retries, and [later for slow ones](bugs/workers-that-back-off-keep-a-surge-going.md).
 
 Three nodes and a program on the Go client shared five hardware threads of a busy host. Most loads ran once on each version. So only large differences, and whether a load recovered, mean anything.
 

@@ -14,7 +14,6 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A large call to a stalled owner holds up its client's links to other owners](a-large-call-to-a-stalled-owner-holds-up-its-clients-other-links.md)
 |  | [Some sick nodes keep their shards, and some healthy ones lose them](some-sick-nodes-are-misjudged.md) |
 |  | [A call yields for its own part](a-call-yields-for-its-own-part.md) |
-|  | [Workers that back off can keep a surge going](workers-that-back-off-keep-a-surge-going.md) |
 |  | [Many silent cuts in a row outlast a lease in the libraries](many-silent-cuts-in-a-row-outlast-a-lease.md) |
 |  | [The ledger starves PgBouncer in the simple protocol](the-ledger-starves-pgbouncer-in-the-simple-protocol.md) |
 |  | [The libraries stay at a cut-off node after a rollback](the-libraries-stay-at-a-cut-off-node-after-a-rollback.md) |
@@ -375,6 +374,7 @@ These are fixed.
 
 | ids | what went wrong |
 | --- | --- |
+|  | [Workers that back off can keep a surge going](workers-that-back-off-keep-a-surge-going.md) |
 |  | [Retries under deadlines are hardly slowed](retries-under-deadlines-are-hardly-slowed.md) |
 |  | [A full trunk held up a relay's links to other owners](a-full-trunk-held-up-links-to-other-owners.md) |
 |  | [Ten thousand prepared payments a second overload three nodes](many-prepared-payments-overload-their-owners.md) |
