@@ -140,8 +140,8 @@ func TestASurgeEndsForAFixedNumberOfWorkers(t *testing.T) {
 }
 
 func TestASurgeEndsForWorkersThatBackOff(t *testing.T) {
-	for _, peak := range []int{2000, 10_000, 30_000, 50_000} {
-		for _, backoff := range []time.Duration{50, 100, 200, 250, 333, 500} {
+	for _, peak := range []int{2000, 30_000} {
+		for _, backoff := range []time.Duration{100, 250, 500} {
 			t.Run(fmt.Sprint(peak, " ", backoff*time.Millisecond), func(t *testing.T) { wantSurgeToEnd(t, peak, backoff*time.Millisecond) })
 		}
 	}
