@@ -160,6 +160,7 @@ These entries were written for the present core.
 | [where-the-time-goes](where-the-time-goes.md) | the main job at full size, beside its limit: what the typical bystander waits for, and why the slowest are slow |
 | [one-table-and-a-thousand-clients](one-table-and-a-thousand-clients.md) | why a pile outlasted the relays that ended its cause; the ledger on separate machines |
 | [one-connection-for-all-owners](one-connection-for-all-owners.md) | a relay carries a client's links to several owners; what the ledger then holds on separate machines, and why an owner has two speeds |
+| [a-ledger-that-recovers](a-ledger-that-recovers.md) | why a stall or a kill left the ledger overloaded: too few thin grants, too few relays, and dear retries |
 | [a-real-power-cut](a-real-power-cut.md) | prepared locks through three power cuts of separate machines, and the same without the fsync |
 | [one-core-owner](one-core-owner.md) | what the ledger's busiest table does to a small machine |
 | [spinning](spinning.md) | where the night's slowest 1% went; busy nodes and clients keep threads awake while cores are free |

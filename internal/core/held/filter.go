@@ -24,23 +24,24 @@ const (
 	// A kind is a mode's Index, or this for the hash of a transaction's id.
 	idKind = 7
 
-	slotBits           = 11
-	mostSlots          = 1<<slotBits - 1
-	oneSharer  sharers = 1 << slotBits
-	allSharers         = mostSlots * oneSharer
-	checkBits  sharers = 0x7f << (2 * slotBits)
-	kindShift          = 29
+	// The slots do for a stall at 100,000 transactions a second. Sharers beyond the most take another cell.
+	slotBits, sharerBits           = 15, 7
+	mostSlots, mostSharers         = 1<<slotBits - 1, 1<<sharerBits - 1
+	oneSharer              sharers = 1 << slotBits
+	allSharers                     = mostSharers * oneSharer
+	checkBits              sharers = 0x7f << (slotBits + sharerBits)
+	kindShift                      = 29
 
-	// With 1.5 hashes for each bucket, one in 6,000 finds its bucket full. The most cells do for 15 keys in every slot.
-	leastCells, mostCells = 16 * ways, 1 << 17
+	// With 1.5 hashes for each bucket, one in 6,000 finds its bucket full. The most cells do for one key in every slot, or for three in half of them.
+	leastCells, mostCells = 16 * ways, 1 << 18
 	mostHashes            = mostCells / 4
 )
 
 func newFilter(cells int) filter { return filter{make([]uint8, cells), make([]sharers, cells)} }
 
-// larger returns an empty filter. All hashes are entered again in one step, so the last growth comes early, and is fourfold.
+// larger returns an empty filter. All hashes are entered again in one step, so the last growth comes early, and is eightfold.
 func (f *filter) larger() filter {
-	if 4*len(f.tags) >= mostCells {
+	if 8*len(f.tags) >= mostCells {
 		return newFilter(mostCells)
 	}
 	return newFilter(max(2*len(f.tags), leastCells))
@@ -121,7 +122,7 @@ func (f *filter) add(slot uint16, hashes []uint64, kind int, barred modeSet, pos
 func (f *filter) join(slot uint16, hash uint64, kind, first int, same uint64) (at int, joined bool) {
 	for ; same != 0; same &= same - 1 {
 		at = first + firstByte(same)
-		if c := f.cell(at); c.matches(hash) && c.kind() == kind && c.count() < mostSlots {
+		if c := f.cell(at); c.matches(hash) && c.kind() == kind && c.count() < mostSharers {
 			*c = (*c + oneSharer) ^ sharers(slot)
 			return at, true
 		}

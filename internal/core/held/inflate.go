@@ -42,17 +42,16 @@ func (s *Store) Inflate(first *Thin) *Branch {
 func (s *Store) InflateOlder(than clock.Time) (oldest clock.Time) {
 	g, left := &s.thin, min(inflatedAtOnce, s.config.Slice)
 	for t := range s.EachThin {
-		if t.Since < than && left > 0 {
-			s.Inflate(t)
-			left--
-		} else {
-			oldest = clock.Earliest(oldest, t.Since)
+		if t.Since >= than || left == 0 {
+			return t.Since
 		}
+		s.Inflate(t)
+		left--
 	}
-	if g.branches == 0 && len(g.slots) > poolSize {
+	if len(g.slots) > poolSize {
 		*g = thinGrants{inflated: g.inflated}
 	}
-	return oldest
+	return 0
 }
 
 // InflateInTheWay inflates a slice of the transactions whose thin grants conflict with c, and reports whether there may be more.

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"math"
+	"time"
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/held"
@@ -10,7 +11,11 @@ import (
 )
 
 // A grant may be thin (see held.Thin) if the waits have no interest in it: it passes nobody, and makes no edge.
-// Its gate counts it as any running holder. It is inflated before its lock is long, so until then nothing else about it can change.
+// Its gate counts it as any holder: as running until its lock is long, and then as idle. Nothing else about it can change until it is met.
+
+// thinFor ends before any lease can, since only a Branch is reaped. It is no shorter, because a stall makes all grants old together.
+// To inflate them would slow the owner just when it has a pile to work off.
+const thinFor = wire.MinLease - wire.LongAfter
 
 // LockThin grants a call for keys thinly. Or it returns nil, and the call is one for Lock.
 func (s *Shard) LockThin(id keyspace.Table, a *held.ThinAsk, isNewcomer bool, now clock.Time) (t *held.Thin) {
@@ -35,8 +40,8 @@ func (s *Shard) LockThin(id keyspace.Table, a *held.ThinAsk, isNewcomer bool, no
 		at.count(+1)
 		tb.holdings++
 	}
-	if t.Since, t.Mark = now, uint8(at.permit); s.inflateAt == 0 {
-		s.inflateAt = lastTick(now.Add(wire.LongAfter))
+	if t.Since, t.Mark = now, uint8(at.permit); a.First == nil {
+		s.ageThinBy(now, wire.LongAfter)
 	}
 	return t
 }
@@ -50,7 +55,14 @@ func (s *Shard) concernsWaits(tb *table, a *held.ThinAsk) bool {
 // seatOf is for a thin grant that opens its table.
 func seatOf(t *held.Thin) seat {
 	tb := t.Table.Data.(*table)
-	return seat{table: tb, gate: tb.gate, counted: running, permit: permit(t.Mark)}
+	return seat{table: tb, gate: tb.gate, counted: activityOf(t), permit: permit(t.Mark)}
+}
+
+func activityOf(t *held.Thin) activity {
+	if t.IsOld() {
+		return idle
+	}
+	return running
 }
 
 // ReleaseThin is Release for a transaction whose first thin grant is given.
@@ -86,9 +98,23 @@ func (s *Shard) inflated(locks *held.Branch, first *held.Thin) {
 		}
 	}
 	b.holdsSince, b.timerEnds = first.Since, first.Since.Add(wire.LongAfter)
-	// The search for its place is bounded. Out of order, it only counts as running for a little longer.
-	s.active.PushPast(&b.timer, b, sliceSteps, func(o *Branch) bool { return o.timerEnds > b.timerEnds })
+	if b.activity = activityOf(first); b.activity == running {
+		// The search for its place is bounded. Out of order, it only counts as running for a little longer.
+		s.active.PushPast(&b.timer, b, sliceSteps, func(o *Branch) bool { return o.timerEnds > b.timerEnds })
+	}
 	s.config.Inflated(b, first)
+}
+
+// ageThinBy has inflateOld run about when a grant of that time, if there is one, has that age.
+func (s *Shard) ageThinBy(granted clock.Time, age time.Duration) {
+	if granted == 0 {
+		return
+	}
+	at := granted.Add(age)
+	if at > s.now {
+		at = max(at, s.now.Add(wire.Tick))
+	}
+	s.inflateAt = clock.Earliest(s.inflateAt, lastTick(at))
 }
 
 // lastTick rounds down, so that all of a node's shards share their wake-ups.
@@ -99,8 +125,16 @@ func (s *Shard) inflateOld() {
 		return
 	}
 	s.inflateAt = 0
-	if oldest := s.store.InflateOlder(lastTick(s.now).Add(wire.Tick - wire.LongAfter)); oldest != 0 {
-		s.inflateAt = lastTick(oldest.Add(wire.LongAfter))
+	s.ageThinBy(s.store.InflateOlder(s.now.Add(1-thinFor)), thinFor)
+	s.ageThinBy(s.store.AgeThin(s.now.Add(1-wire.LongAfter), s.retireThin), wire.LongAfter)
+}
+
+// retireThin is what retireHolders does for a Branch.
+func (s *Shard) retireThin(t *held.Thin) {
+	if t.Opens() {
+		at := seatOf(t)
+		at.count(-1)
+		s.letInTo(at.table)
 	}
 }
 

@@ -184,3 +184,36 @@ func BenchmarkNewEpoch(b *testing.B) {
 		r.open(0, true)
 	}
 }
+
+// BenchmarkManyOpen is one owner of `rowlock bench ledger`: 100,000 transactions a second in one table, each with one call of two keys.
+// The longer they hold their locks, the more are open. An owner that this slows down cannot recover from a stall.
+func BenchmarkManyOpen(b *testing.B) {
+	const apart = 10 * time.Microsecond
+	for _, hold := range []time.Duration{10 * ms, 50 * ms, 150 * ms, 300 * ms, 600 * ms} {
+		b.Run(fmt.Sprint("hold=", hold), func(b *testing.B) {
+			r, ss := newRig(b, Config{}), NewSession(new(encoder))
+			r.Receive(ss, &wire.Request{Op: wire.Op_HELLO, Hello: &wire.Hello{Token: tokenOf(1), Generation: 1, LeaseNs: int64(time.Hour)}}, r.now)
+			lock, release, txn, open := lockOf(0, 1), releaseOf(0), uint64(0), uint64(hold/apart)
+			lock.Epoch, release.Epoch = 1, 1
+			next := func() {
+				txn, r.now = txn+1, r.now.Add(apart)
+				first := int64(keyspace.Mix(txn) >> 2)
+				lock.Txn, lock.Keys = open+txn, keyspace.Pack(lock.Keys[:0], []keyspace.Key{keyspace.Int(first), keyspace.Int(first + 1<<62)})
+				release.Txn = txn
+				r.Receive(ss, lock, r.now)
+				if r.Receive(ss, release, r.now); txn%16 == 0 {
+					r.pass(0)
+				}
+			}
+			for range 2 * open {
+				next()
+			}
+			for b.Loop() {
+				next()
+			}
+			if stats := r.Stats(r.now); stats.Waits+stats.Refused != 0 || stats.Txns != int(open) {
+				b.Fatalf("%+v", stats)
+			}
+		})
+	}
+}

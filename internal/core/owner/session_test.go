@@ -99,7 +99,7 @@ func TestManyBranchesAreReapedInSlices(t *testing.T) {
 	for txn := range uint64(100) {
 		p.ok(lockOf(txn, 1, int64(txn)))
 	}
-	r.pass(wire.LongAfter) // so that all are inflated, and reaped in a known order
+	r.pass(wire.MinLease) // so that all are inflated, and reaped in a known order
 	r.now, r.noWork = r.now.Add(2*time.Second), true
 	for r.Stats(r.now).Reaped == 0 {
 		r.Work(r.now)

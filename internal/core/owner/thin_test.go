@@ -176,21 +176,20 @@ func TestAWriterWaitsForEachOfManyThinSharers(t *testing.T) {
 }
 
 func TestEveryKeyIsHeldWhileThinGrantsGrowPastTheirBounds(t *testing.T) {
-	for _, keys := range []int64{1, 30} {
+	for keys, txns := range map[int64]int64{1: 34_000, 30: 2500} {
 		r := newRig(t, Config{})
 		p := r.connect(1)
-		const txns = 2500
-		for txn := range int64(txns) {
+		for txn := range txns {
 			p.ok(lockOf(uint64(txn), 1, span(txn*keys, keys)...))
 		}
-		if thin, _ := r.thin(); thin < 500 || thin == txns {
+		if thin, _ := r.thin(); thin < 500 || thin == int(txns) {
 			t.Fatalf("%d are thin", thin)
 		}
 		charged := r.Stats(r.now).Memory
-		for txn := range int64(txns) {
-			p.gets(wire.Status_CONFLICT, inManner(wire.Manner_NO_WAIT, lockOf(txns, 1, txn*keys+txn%keys)))
+		for txn := range txns {
+			p.gets(wire.Status_CONFLICT, inManner(wire.Manner_NO_WAIT, lockOf(uint64(txns), 1, txn*keys+txn%keys)))
 		}
-		p.ok(releaseOf(txns))
+		p.ok(releaseOf(uint64(txns)))
 		r.wantThin(0)
 		if inflated := r.Stats(r.now).Memory; inflated < charged || inflated > charged+charged/100 {
 			t.Errorf("%d bytes were charged, and inflation has made it %d", charged, inflated)

@@ -14,12 +14,13 @@ import (
 
 // They hold a key elsewhere, and so pass the gate together. The range comes while as many as can be are thin.
 func TestLargeRangeMeetsManyThinGrants(t *testing.T) {
-	for _, keys := range []int{1, 7, 32} {
+	for _, c := range []struct{ keys, txns int }{{1, 33_000}, {7, 17_000}, {32, 4500}} {
+		keys := c.keys
 		t.Run(fmt.Sprint(keys, " keys"), func(t *testing.T) {
 			runLarge(t, 2, 2, 10_000, func(l *large) {
 				var holders []*txn
 				var calls []*outcome
-				for i := range 2500 {
+				for i := range c.txns {
 					holders = append(holders, l.begin(l.Clients[0]))
 					calls = append(calls, l.lock(holders[i], 1, keyspace.Exclusive, l.scattered(1)...))
 				}
@@ -29,10 +30,10 @@ func TestLargeRangeMeetsManyThinGrants(t *testing.T) {
 					calls = append(calls, l.lock(h, 0, keyspace.Exclusive, l.scattered(keys)...))
 				}
 				l.await(nil, calls...)
-				c := new(holder.Call)
-				l.start(w, c, c.SetRange(l.Shards, 0, keyspace.Exclusive, keyspace.Int(0), keyspace.Int(1<<40)))
+				all := new(holder.Call)
+				l.start(w, all, all.SetRange(l.Shards, 0, keyspace.Exclusive, keyspace.Int(0), keyspace.Int(1<<40)))
 				l.run(10 * time.Millisecond)
-				for i := 0; i < len(holders); i += 200 {
+				for i := 0; i < len(holders); i += len(holders) / 12 {
 					l.await(deadlock.Err, l.lock(holders[i], 1, keyspace.Exclusive, held))
 					l.await(nil, l.release(holders[i]))
 				}
