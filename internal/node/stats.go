@@ -77,7 +77,7 @@ func cpuSeconds() float64 {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }
 
-// measureLoads tells the controller, through the lease's requests, each shard's calls a second and the process's CPU, and the garbage collector how busy the node is.
+// measureLoads tells the controller, through the lease's requests, each shard's calls a second, which shards are large, and the process's CPU, and the garbage collector how busy the node is.
 func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 	before, then := map[int]server.ShardStats{}, time.Now()
 	cpuBefore := cpuSeconds()
@@ -85,15 +85,19 @@ func (n *node) measureLoads(ctx context.Context, srv *server.Server) {
 		loads, after, now := map[uint32]float64{}, map[int]server.ShardStats{}, time.Now()
 		stats := srv.Stats()
 		gctune.SetPressure(stats.Overloaded, n.callers.Limiting())
+		var large []uint32
 		for _, s := range stats.Shards {
 			after[s.Shard] = s
+			if s.IsLarge() {
+				large = append(large, uint32(s.Shard))
+			}
 			if b := before[s.Shard]; b.Epoch == s.Epoch && s.Calls > b.Calls {
 				loads[uint32(s.Shard)] = math.Round(float64(s.Calls-b.Calls) / now.Sub(then).Seconds())
 			}
 		}
 		cpu := cpuSeconds()
 		n.lease.ChangeBurden(func(b *record.Burden) {
-			b.Loads, b.Cores, b.CoresUsed = loads, float64(runtime.GOMAXPROCS(0)), (cpu-cpuBefore)/now.Sub(then).Seconds()
+			b.Loads, b.Large, b.Cores, b.CoresUsed = loads, large, float64(runtime.GOMAXPROCS(0)), (cpu-cpuBefore)/now.Sub(then).Seconds()
 		})
 		before, then, cpuBefore = after, now, cpu
 	}

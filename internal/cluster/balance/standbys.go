@@ -110,10 +110,7 @@ func (s *succession) choose(shard Shard, present Standby) int {
 
 // Standbys finds a standby for each shard that has none, or whose standby is silent, leaving or too near its owner, as a move can leave it.
 func Standbys(nodes []Node, shards []Shard, standbys []Standby) []Move {
-	widest := widest(nodes)
-	return nominate(nodes, shards, standbys, func(owner int, s Standby) bool {
-		return s.Node == Nobody || s.Silent || nodes[s.Node].Leaving || len(s.Tried) == 0 && nodes[owner].Place.DistanceTo(nodes[s.Node].Place) < widest
-	})
+	return nominate(nodes, shards, standbys, false)
 }
 
 // widest returns the greatest distance between nodes that take more. Every node has one of them at least that far away.
@@ -129,13 +126,17 @@ func widest(nodes []Node) (d record.Distance) {
 
 // BetterStandbys is Standbys, and also replaces those that would inherit too much.
 func BetterStandbys(nodes []Node, shards []Shard, standbys []Standby) []Move {
-	return nominate(nodes, shards, standbys, func(int, Standby) bool { return true })
+	return nominate(nodes, shards, standbys, true)
 }
 
-func nominate(nodes []Node, shards []Shard, standbys []Standby, isDue func(owner int, s Standby) bool) (moves []Move) {
+func nominate(nodes []Node, shards []Shard, standbys []Standby, seeksBetter bool) (moves []Move) {
+	widest := widest(nodes)
+	isLacking := func(owner int, s Standby) bool {
+		return s.Node == Nobody || s.Silent || nodes[s.Node].Leaving || len(s.Tried) == 0 && nodes[owner].Place.DistanceTo(nodes[s.Node].Place) < widest
+	}
 	due := make([]bool, len(standbys))
 	for i, s := range standbys {
-		due[i] = !s.Pinned && shards[i].Owner != Nobody && isDue(shards[i].Owner, s)
+		due[i] = !s.Pinned && shards[i].Owner != Nobody && (seeksBetter && !shards[i].Large || isLacking(shards[i].Owner, s))
 	}
 	if !slices.Contains(due, true) {
 		return nil

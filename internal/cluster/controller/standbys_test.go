@@ -179,3 +179,33 @@ func TestAMarkedShardWithoutAnHeirIsGivenToNobody(t *testing.T) {
 		t.Errorf("it then writes %+v", changes[0].Shard)
 	}
 }
+
+func TestALargeShardIsCopiedAgainOnlyIfItMustBe(t *testing.T) {
+	// Shard 0 and its standby are each beside a busy shard that cannot move, and n2 is idle.
+	for name, test := range map[string]struct {
+		large          bool
+		change         func(*scene)
+		moves, replace bool
+	}{
+		"it is small":             {false, func(*scene) {}, true, true},
+		"it is large":             {true, func(*scene) {}, false, false},
+		"its owner is draining":   {true, func(s *scene) { s.members[0].Draining = true }, true, false},
+		"its standby is draining": {true, func(s *scene) { s.members[1].Draining = true }, false, true},
+		"its standby is silent":   {true, func(s *scene) { s.Shards[0].Silent = true }, false, true},
+	} {
+		s := newScene(3)
+		s.now, s.Shards, s.shards = s.now.Add(time.Minute), nil, nil
+		for _, owner := range []string{"n0", "n0", "n1", "n2"} {
+			s.Shards = append(s.Shards, record.Shard{Owner: record.Owner{ID: owner}, Epoch: 1})
+			s.shards = append(s.shards, history{load: 10_000, failures: failures{owner: ownerState{id: owner}, pinned: s.now.Add(time.Hour)}})
+		}
+		s.Shards[0].Standby, s.shards[0], s.shards[3].load = record.Owner{ID: "n1"}, history{load: 10_000, large: test.large}, 0
+		test.change(s)
+		nominations := map[int]placement.Change{}
+		s.placeStandbys(s.round, nominations)
+		_, replaced := nominations[0]
+		if _, moved := s.place(s.round)[0]; moved != test.moves || replaced != test.replace {
+			t.Errorf("when %s, it moves: %t, and its standby is replaced: %t", name, moved, replaced)
+		}
+	}
+}

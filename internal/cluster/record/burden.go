@@ -5,6 +5,7 @@ import "time"
 // A Burden is what a node tells the coordinators of its work, with each request for its lease. It is never stored.
 type Burden struct {
 	Loads            map[uint32]float64 // calls a second, by shard
+	Large            []uint32           // the shards that have a large transaction, whose locks take long to copy
 	Cores, CoresUsed float64            // that its process may use, and has used in the last second
 	Crowded          bool               // it is full of packets, has relays, or is one
 	Findings         []Finding          // only a grantor has any

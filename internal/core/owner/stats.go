@@ -102,6 +102,12 @@ type ShardStats struct {
 	Closure       string // under which it is closed, if it is
 }
 
+// IsLarge reports whether the shard has far more locks than so many short transactions would have.
+func (s ShardStats) IsLarge() bool {
+	const shortTxn, large = 8 << 10, 1 << 20 // a hundred keys, and what takes some 20 ms to copy
+	return s.Memory-shortTxn*int64(s.Txns) > large
+}
+
 // Stats takes time in proportion to the shards, not the locks.
 func (o *Owner) Stats(now clock.Time) Stats {
 	stats := Stats{Memory: o.config.Memory.Used(), PeakMemory: o.config.Memory.Peak(), Overloaded: o.overloaded(now), ClientOverload: o.ofClients.read(now)}

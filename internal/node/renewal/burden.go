@@ -13,7 +13,7 @@ func (r *Renewer) ChangeBurden(change func(*record.Burden)) {
 }
 
 func tellBurden(r *wire.LeaseRequest, b record.Burden) {
-	r.Loads, r.Cores, r.CoresUsed, r.Crowded = b.Loads, b.Cores, b.CoresUsed, b.Crowded
+	r.Loads, r.Large, r.Cores, r.CoresUsed, r.Crowded = b.Loads, b.Large, b.Cores, b.CoresUsed, b.Crowded
 	for _, f := range b.Findings {
 		r.Findings = append(r.Findings, &wire.LateNode{Addr: f.Addr, Sure: f.Sure, ExcessNs: int64(f.Excess), ByNs: int64(f.By), Share: f.Share, Usual: f.Usual, Lost: f.Lost})
 	}
