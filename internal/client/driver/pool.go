@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,10 @@ const (
 	reviewEvery = wire.LongAfter
 	// Each is one more link at every node, and a machine of 32 cores would use no more.
 	maxDrivers = 16
+	// A transaction that has so many keys, and goes on in bulk, is a settlement. Its driver is left to it until it has paused for so long.
+	settlementKeys, settlementPause = 10_000, time.Second
+	// Fewer transactions a second seldom meet a settlement's call, and may all be settlements.
+	rateToMakeWay = 100
 )
 
 // A Pool lets a process use more than the one core that a Driver can. Its drivers are separate clients to the nodes,
@@ -35,10 +40,13 @@ const (
 //
 // Messages that are spread over more links share fewer packets and wake more threads. So all transactions
 // go to the first driver for as long as that keeps up, unless cores stand idle. One that is out of use sends nothing.
+//
+// A node takes a link's requests in order, and a settlement's call can take it most of a millisecond.
+// So new transactions keep away from a driver that a settlement is using.
 type Pool struct {
 	Admission *admission.Control
 
-	inUse      atomic.Pointer[[]*Driver] // the first few of all
+	inUse      atomic.Pointer[[]*Driver] // the first few of all, but for those of settlements
 	nextReview atomic.Int64              // a clock.Time
 
 	mu       sync.Mutex
@@ -59,7 +67,7 @@ func Start(ctx context.Context, config Config) (*Pool, error) {
 	}
 	p := &Pool{Admission: admission.New(first.shards, config.MaxOpen, config.Burst), all: []*Driver{first}, reviewed: clock.Now()}
 	first.With(func(*holder.Holder, clock.Time) { first.admission = p.Admission })
-	p.use(1)
+	p.inUse.Store(&[]*Driver{first})
 	return p, nil
 }
 
@@ -136,12 +144,17 @@ func (p *Pool) review(now clock.Time) {
 	}
 	// The callers need cores too, and more of them than the drivers do.
 	most := min(max(runtime.GOMAXPROCS(0)/2, 1), maxDrivers)
-	p.use(min(max(driversFor(float64(worked)/float64(elapsed), p.Admission.Pending()), p.driversAtEase(elapsed, now)), most))
+	rate := float64(int64(p.begun-p.begunBefore)) / elapsed.Seconds()
+	p.begunBefore = p.begun
+	n := min(max(driversFor(float64(worked)/float64(elapsed), p.Admission.Pending()), p.driversAtEase(rate, now)), most)
+	if rate < rateToMakeWay {
+		most = n
+	}
+	p.use(n, most, now)
 }
 
-func (p *Pool) driversAtEase(elapsed time.Duration, now clock.Time) int {
-	n := 1 + int(float64(int64(p.begun-p.begunBefore))/elapsed.Seconds()/rateAtEase)
-	p.begunBefore = p.begun
+func (p *Pool) driversAtEase(rate float64, now clock.Time) int {
+	n := 1 + int(rate/rateAtEase)
 	if first := p.all[0]; n <= 1 || !first.config.Spin || first.readers == nil {
 		return 1
 	}
@@ -152,27 +165,41 @@ func driversFor(busyCores float64, pending int64) int {
 	return max(1+int(busyCores/mostBusy), min(1+int(busyCores/mostBusyInACrowd), int(pending/crowd)))
 }
 
-// use tells each driver that comes into use where the shards are. One that has been idle has heard of no changes.
-func (p *Pool) use(n int) {
-	first := p.all[0]
-	if before := p.inUse.Load(); before != nil && n > len(*before) {
-		var directory holder.Directory
-		first.With(func(h *holder.Holder, _ clock.Time) { directory = h.Directory() })
-		for _, d := range p.all[len(*before):min(n, len(p.all))] {
-			d.With(func(h *holder.Holder, now clock.Time) { h.Learn(directory, now) })
+// use takes n of the first so many drivers. It tells each that comes into use where the shards are, since one that has been idle has heard of no changes.
+func (p *Pool) use(n, most int, now clock.Time) {
+	before, drivers := *p.inUse.Load(), make([]*Driver, 0, n)
+	directory := sync.OnceValue(func() (directory holder.Directory) {
+		before[0].With(func(h *holder.Holder, _ clock.Time) { directory = h.Directory() })
+		return directory
+	})
+	for i := 0; len(drivers) < n; i++ {
+		if i == len(p.all) {
+			p.add(directory())
+		} else if mayPass := most-i > n-len(drivers); mayPass && p.all[i].isSettling(now) {
+			continue
+		} else if !slices.Contains(before, p.all[i]) {
+			known := directory()
+			p.all[i].With(func(h *holder.Holder, now clock.Time) { h.Learn(known, now) })
 		}
-		for len(p.all) < n {
-			config := first.config
-			config.pool = first.token[:]
-			d := newDriver(config)
-			d.holder.Learn(directory, clock.Now())
-			d.shards = first.shards
-			d.running.Go(d.tick)
-			p.all = append(p.all, d)
-		}
+		drivers = append(drivers, p.all[i])
 	}
-	drivers := p.all[:n]
 	p.inUse.Store(&drivers)
+}
+
+func (p *Pool) add(directory holder.Directory) {
+	first := p.all[0]
+	config := first.config
+	config.pool = first.token[:]
+	d := newDriver(config)
+	d.holder.Learn(directory, clock.Now())
+	d.shards = first.shards
+	d.running.Go(d.tick)
+	p.all = append(p.all, d)
+}
+
+func (d *Driver) isSettling(now clock.Time) bool {
+	latest := clock.Time(d.settled.Load())
+	return latest != 0 && now.Sub(latest) < settlementPause
 }
 
 // Close aborts and releases what is open, and returns when every goroutine has ended.

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -161,5 +162,63 @@ func TestThePoolsDriversShareOneRation(t *testing.T) {
 	}
 	if err := tryLock(t.Context(), startPool(t, addr).Pick(0, clock.Now()), 0); err != nil {
 		t.Errorf("another client got %v", err)
+	}
+}
+
+// lockInBulk has txn lock a thousand more keys.
+func lockInBulk(t *testing.T, d *Driver, txn *holder.Txn, next *int64) {
+	keys := make([]keyspace.Key, 1000)
+	for i := range keys {
+		*next++
+		keys[i] = keyspace.Int(*next)
+	}
+	c := NewCall()
+	defer c.Free()
+	if err := cmp.Or(c.SetLock(d.Shards(), 0, keyspace.Exclusive, true, keys), d.Do(t.Context(), txn, c)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestShortTransactionsKeepAwayFromASettlementsDriver(t *testing.T) {
+	_, addr := startNode(t, "ours/1", "127.0.0.1:0", "")
+	p := startPool(t, addr)
+	first, begun := p.Pick(0, clock.Now()), uint64(0)
+	// pickAfter has a review follow a time in which so many transactions have begun, and the drivers have had little to do.
+	pickAfter := func(transactions uint64, now clock.Time) *Driver {
+		for _, d := range p.all {
+			d.worked.Store(0)
+		}
+		begun, p.reviewed = begun+transactions, now.Add(-reviewEvery)
+		p.nextReview.Store(0)
+		return p.Pick(begun, now)
+	}
+	settlement, key := &holder.Txn{Seq: lastSeq.Add(1)}, int64(0)
+	for key < settlementKeys {
+		lockInBulk(t, first, settlement, &key)
+	}
+	if pickAfter(100, clock.Now()) != first {
+		t.Error("a few large calls count as a settlement")
+	}
+	now := clock.Now()
+	lockInBulk(t, first, settlement, &key)
+	if pickAfter(1, now) != first {
+		t.Error("a client with few other transactions has taken another driver")
+	}
+	second := pickAfter(100, now)
+	if second == first || p.Pick(begun+1, now) != second {
+		t.Fatal("a short transaction shares the settlement's links")
+	}
+	if err := tryLock(t.Context(), second, 1); !errors.Is(err, holder.ErrConflict) {
+		t.Errorf("the second driver asked for the settlement's key, and got %v", err)
+	}
+
+	for other, from := (&holder.Txn{Seq: lastSeq.Add(1)}), key; key <= from+settlementKeys; {
+		lockInBulk(t, second, other, &key)
+	}
+	if pickAfter(100, now); len(p.all) > runtime.GOMAXPROCS(0)/2 {
+		t.Errorf("settlements have made the pool grow to %d drivers", len(p.all))
+	}
+	if pickAfter(100, clock.Now().Add(settlementPause)) != first {
+		t.Error("the pool does not go back to its first driver")
 	}
 }
