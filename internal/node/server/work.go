@@ -10,6 +10,8 @@ import (
 
 // Deferred work rests after so long. Giving up a mutex between slices is not enough: on a node with few cores,
 // the thread that polls also needs one to be free when a request comes.
+//
+// Work that gives way holds no mutex, and does not count while cores stand idle. With rests it fell behind a settlement.
 const (
 	workBeforeRest = time.Millisecond
 	rest           = time.Millisecond // no sleep is shorter
@@ -27,7 +29,7 @@ func (s *Server) work() {
 		case <-s.kick:
 		case <-timer.C:
 		}
-		switch due, now := s.workAWhile(); {
+		switch due, now := s.workAWhile(s.owner, transport.GiveWay); {
 		case due == 0:
 			timer.Stop()
 		case due > now:
@@ -39,20 +41,32 @@ func (s *Server) work() {
 	}
 }
 
-// workAWhile returns when there is more to do.
-func (s *Server) workAWhile() (due, now clock.Time) {
+// deferred is the owner, as the working thread sees it.
+type deferred interface {
+	Due() clock.Time
+	Work(now clock.Time)
+}
+
+// workAWhile returns when there is more to do. coresAreIdle is transport.GiveWay.
+func (s *Server) workAWhile(o deferred, coresAreIdle func(clock.Time) bool) (due, now clock.Time) {
 	defer s.unwritten.write()
 	now = clock.Now()
-	began, wrote := now, now
-	for due = s.owner.Due(); due != 0 && due <= now && now.Sub(began) < workBeforeRest; due = s.owner.Due() {
-		s.owner.Work(now)
+	wrote, worked := now, time.Duration(0)
+	for due = o.Due(); due != 0 && due <= now && worked < workBeforeRest; due = o.Due() {
+		began, counts := now, true
+		o.Work(now)
 		if now = clock.Now(); now.Sub(wrote) >= longestTurn/2 {
 			s.unwritten.write()
-			if !transport.GiveWay(now) { // with cores to spare, Gosched would only wake a thread that has nothing to do
+			if coresAreIdle(now) { // Gosched would only wake a thread that has nothing to do
+				counts = s.gaveWay < began
+			} else {
 				runtime.Gosched()
 			}
 			now = clock.Now()
 			wrote = now
+		}
+		if counts {
+			worked += now.Sub(began)
 		}
 	}
 	return due, now
