@@ -49,6 +49,14 @@ func (b *Branch) Image(now clock.Time) *Image {
 	return m
 }
 
+// ReadAhead does most of the work of the next call of Next, if that is for packed keys. It needs no access to the store,
+// which another goroutine may be using. It calls pause every few microseconds.
+func (m *Image) ReadAhead(pause func()) {
+	if len(m.holdings) > 0 && len(m.holdings[0].packs) > 0 {
+		m.holdings[0].packs[0].ReadAhead(pause)
+	}
+}
+
 // Next returns the next of the changes that make an empty branch like the image, each of bounded size, and at the end nil.
 // The change is good until the next call.
 func (m *Image) Next() *Change {

@@ -5,6 +5,7 @@ import (
 
 	"rowlock/internal/clock"
 	"rowlock/internal/core/fifo"
+	"rowlock/internal/core/held"
 	"rowlock/internal/net/wire"
 )
 
@@ -102,7 +103,17 @@ func (s *shard) tend(now clock.Time) {
 		s.tidyCopy()
 	}
 	s.sweepDebts()
+	var images []*held.Image
+	for _, st := range s.streams {
+		if len(st.imaging) > 0 && st.imaging[0].image != nil {
+			images = append(images, st.imaging[0].image)
+		}
+	}
 	s.unlock()
+	// To unpack keys takes ten times as long as to send them, and needs no mutex. Only tend reads the images in those lists.
+	for _, image := range images {
+		image.ReadAhead(s.o.config.GiveWay)
+	}
 }
 
 func (s *shard) newChanges(st *stream) *wire.Changes {

@@ -29,9 +29,18 @@ func (t *Tree) Image() *Image {
 
 // Next returns the next piece for Set.Load, and at the end nil. A piece is ascending entries, in the form of an inbox.
 func (m *Image) Next() (piece []byte) {
+	if m.ReadAhead(noPause); len(m.pieces) > 0 {
+		piece, m.pieces = m.pieces[0], m.pieces[1:]
+	}
+	return piece
+}
+
+// ReadAhead does the work of the next call of Next. Like Rebuild.Run it may run in another goroutine than the set's, and calls pause.
+func (m *Image) ReadAhead(pause func()) {
 	for n := len(m.groups); len(m.pieces) == 0 && n > 0; n-- {
 		s := getScratch()
-		for entries := range m.parts(s.unpack(m.groups[n-1:], noPause), pieceBytes) {
+		for entries := range m.parts(s.unpack(m.groups[n-1:], pause), pieceBytes) {
+			pause()
 			piece := make([]byte, 0, len(entries)*(len(entries[0].key)+5))
 			for _, e := range entries {
 				if piece = appendEntry(piece, e); len(piece) > 3*pieceBytes/2 { // its keys are longer than the others
@@ -45,10 +54,6 @@ func (m *Image) Next() (piece []byte) {
 		scratches.Put(s)
 		m.groups = slices.Delete(m.groups, n-1, n)
 	}
-	if len(m.pieces) > 0 {
-		piece, m.pieces = m.pieces[0], m.pieces[1:]
-	}
-	return piece
 }
 
 // Loaded says what a piece has added to a set.
