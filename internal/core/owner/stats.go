@@ -104,7 +104,7 @@ type ShardStats struct {
 
 // IsLarge reports whether the shard has far more locks than so many short transactions would have.
 func (s ShardStats) IsLarge() bool {
-	const shortTxn, large = 8 << 10, 1 << 20 // a hundred keys, and what takes some 20 ms to copy
+	const shortTxn, large = 8 << 10, 16 << 20 // a hundred keys, and what takes about a tenth of a second to copy
 	return s.Memory-shortTxn*int64(s.Txns) > large
 }
 
