@@ -119,7 +119,11 @@ func (l *keyList) each(r keyspace.Range, yield func(keyspace.Key) bool) bool {
 // common yields the positions of those of keys that l has too. Each list leaps to the other's next key.
 func (l *keyList) common(keys []keyspace.Key) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for i, j, leaps := 0, 0, 0; i < len(keys); {
+		first := 0
+		if len(l.keys) > 16*len(keys) { // as when a short call meets a settlement's latest: even the first leaps cost more than this
+			first = searchKeys(l.keys, keys)
+		}
+		for i, j, leaps := first, 0, 0; i < len(keys); {
 			if j = l.seek(j, keys[i]); j == l.len() {
 				return
 			}
@@ -152,8 +156,10 @@ func (l *keyList) passAbsent(keys []keyspace.Key) int {
 	from, to := within(keys, keyspace.Range{Lo: l.at(0), Hi: l.at(l.len() - 1)})
 	keys = keys[from:to]
 	switch few := l.len() > manyTimes*len(keys); {
-	case len(keys) > manyTimes*l.len() || few && len(l.keys) > 0:
+	case len(keys) > manyTimes*l.len():
 		return from
+	case few && len(l.keys) > 0:
+		return from + searchKeys(l.keys, keys)
 	case few:
 		return from + searchWords(l.words, keys)
 	case len(l.keys) > 0:
@@ -168,7 +174,7 @@ func below(a, b uint64) int {
 	return int(borrow)
 }
 
-// searchWords, like the next two, passes keys until one may be in the list.
+// searchWords, like the next three, passes keys until one may be in the list.
 func searchWords(list []uint64, keys []keyspace.Key) int {
 	for i := range keys {
 		w, at := head(keys[i]), 0
@@ -176,6 +182,19 @@ func searchWords(list []uint64, keys []keyspace.Key) int {
 			at += n / 2 & (below(w, list[at+n/2]) - 1)
 		}
 		if list[at] == w {
+			return i
+		}
+	}
+	return len(keys)
+}
+
+func searchKeys(list, keys []keyspace.Key) int {
+	for i := range keys {
+		w, at := head(keys[i]), 0
+		for n := len(list); n > 1; n -= n / 2 {
+			at += n / 2 & (below(w, head(list[at+n/2])) - 1)
+		}
+		if head(list[at]) == w {
 			return i
 		}
 	}
@@ -192,7 +211,11 @@ func mergeWords(list []uint64, keys []keyspace.Key) (i int) {
 
 func mergeKeys(list, keys []keyspace.Key) (i int) {
 	for j, order := 0, 1; order != 0 && i < len(keys) && j < len(list); {
-		order = keys[i].Compare(list[j])
+		if a, b := head(keys[i]), head(list[j]); a != b {
+			order = 1 - 2*below(a, b)
+		} else {
+			order = keys[i].Compare(list[j])
+		}
 		i, j = i+(1-order)/2, j+(1+order)/2
 	}
 	return i
