@@ -133,7 +133,7 @@ func (s *shard) send(st *stream, batch *wire.Changes) {
 
 func (s *shard) nextBatch(st *stream) *wire.Changes {
 	b, bytes := batch{changes: s.newChanges(st), sent: st.looks}, int64(0)
-	for len(st.queue) > 0 && len(b.items) < s.o.slice && bytes < batchBytes {
+	for len(st.queue) > 0 && len(b.items) < s.o.slice && (bytes == 0 || bytes+st.queue[0].bytes <= batchBytes) {
 		it := st.queue[0]
 		st.queue, bytes = fifo.Delete(st.queue, 0), bytes+it.bytes
 		b.items, b.changes.Entries = append(b.items, it), append(b.changes.Entries, it.entry)
