@@ -88,7 +88,7 @@ func (run *Run) enter(s *shard) {
 		run.shard.mu.Unlock()
 	default:
 		run.letGo()
-		s.mu.Lock()
+		s.acquire()
 		run.ss.mu.Lock()
 	}
 	run.shard, s.now = s, max(s.now, run.now)
