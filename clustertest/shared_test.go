@@ -225,12 +225,12 @@ func TestMembersRideOutABreak(t *testing.T) {
 // Unless its client holds it back, a surge stands in the stream ahead of the releases, and outlasts its cause.
 func TestASurgeOfSharedTransactionsWaitsInItsClient(t *testing.T) {
 	t.Parallel()
-	const burst, beyond, window = 200, 50, 128
+	const burst, beyond = 200, 50
 	wire := new(cable)
 	c := dial(t, shared, wire.option(), rowlock.WithLease(patience), rowlock.WithBurst(burst))
 	earlier, token := share(t, c)
 	wire.set(true)
-	ctx, outcomes := soon(t), make(chan error, window+burst+beyond)
+	ctx, outcomes := soon(t), make(chan error, burst+beyond)
 	for range cap(outcomes) {
 		go func() {
 			txn, _, err := c.BeginShared(ctx)
@@ -245,16 +245,8 @@ func TestASurgeOfSharedTransactionsWaitsInItsClient(t *testing.T) {
 	}
 	wire.set(false)
 	release(t, join(t, c, token), earlier)
-	served := 0
-	for range window + burst {
-		if err := <-outcomes; err == nil {
-			served++
-		} else {
-			wantErr(t, err, rowlock.ErrFull)
-		}
-	}
-	if served < burst {
-		t.Errorf("%d were served, and the burst is %d", served, burst)
+	for range burst {
+		wantErr(t, <-outcomes, nil)
 	}
 }
 

@@ -7,6 +7,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ type Network interface {
 type Pool struct {
 	network Network
 	lease   time.Duration
-	line    *line
+	line    line
 	running sync.WaitGroup
 
 	mu      sync.Mutex
@@ -54,10 +55,17 @@ const firstPatience, longestPatience, leastTries = 500 * time.Millisecond, 4 * t
 
 // Share begins a transaction that others can join. retryOf may be nil.
 func (p *Pool) Share(ctx context.Context, begin *pb.Begin, retryOf *Txn) (t *Txn, err error) {
-	if err := p.line.enter(ctx); err != nil {
-		return nil, err
-	}
-	defer p.line.leave()
+	refusal := p.line.pass(ctx, func() time.Duration {
+		began := time.Now()
+		if t, err = p.shareAtAny(ctx, begin, retryOf); err != nil {
+			return time.Since(began)
+		}
+		return t.stream.beyondQuickest(time.Since(began))
+	})
+	return t, cmp.Or(refusal, err)
+}
+
+func (p *Pool) shareAtAny(ctx context.Context, begin *pb.Begin, retryOf *Txn) (t *Txn, err error) {
 	begin.LeaseMs = millis(p.lease)
 	nodes, patience := p.candidates(), firstPatience
 	for try := range max(len(nodes), leastTries) {

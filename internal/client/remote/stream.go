@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,7 @@ type stream struct {
 	unsent          []*command          // of those, on the present carrier
 	received        uint64
 	renewals        int // that are out
+	quickestStart   time.Duration
 	ended           error
 	link
 }
@@ -68,6 +70,14 @@ func (st *stream) begin(first *pb.Command, retryOf *Txn) (*Txn, *command) {
 	t := &Txn{stream: st, number: st.lastTxn, isWorker: first.Join != nil, isRetry: first.RetryOf != 0, done: make(chan struct{}), turn: make(chan struct{}, 1)}
 	st.txns[t.number] = t
 	return t, st.send(t, first)
+}
+
+// beyondQuickest takes the time in which a transaction has been started, and returns how much of that it has queued.
+func (st *stream) beyondQuickest(took time.Duration) time.Duration {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.quickestStart = min(cmp.Or(st.quickestStart, took), took)
+	return took - st.quickestStart
 }
 
 func (st *stream) isIdle() bool { return len(st.txns)+len(st.out) == 0 }
