@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"cmp"
 	"math"
 
 	"rowlock/internal/clock"
@@ -209,16 +210,33 @@ func (q *search) oldestAt(e *entry, k keyspace.Key) *entry {
 	return nil
 }
 
-// oldestSpan makes q.before the oldest wait with a span that q selects and that meets c, if there is one.
-func (q *search) oldestSpan(e *entry, c *held.Claim) {
-	for around := bounds(c); q.enters(e) && !e.reach.Less(around.Lo); e = e.right {
-		if q.oldestSpan(e.left, c); around.Hi.Less(e.key) {
-			return
-		}
-		if _, meet := meeting(e.claim, c); meet && q.selects(e) {
-			q.before, q.began = e.wait, e.began
+// A gap is the keys between two spans. An end that is nil is open.
+type gap struct{ above, below *keyspace.Key }
+
+func (g gap) isEnteredBy(e *entry) bool {
+	return (g.above == nil || g.above.Less(e.claim.Range.Hi)) && (g.below == nil || e.key.Less(*g.below))
+}
+
+// oldestSpan returns the oldest span that q selects, that meets c and that enters g, or nil. It makes q.before the wait of that span.
+func (q *search) oldestSpan(e *entry, c *held.Claim, g gap) (oldest *entry) {
+	around := bounds(c)
+	if !q.enters(e) || e.reach.Less(around.Lo) {
+		return nil
+	}
+	if around.Hi.Less(e.key) {
+		return q.oldestSpan(e.left, c, g)
+	}
+	first, second := e.left, e.right
+	if first != nil && second != nil && second.oldest < first.oldest { // what is found first then rules out most of the rest
+		first, second = second, first
+	}
+	oldest = q.oldestSpan(first, c, g)
+	if q.selects(e) && g.isEnteredBy(e) {
+		if _, meet := meeting(e.claim, c); meet {
+			oldest, q.before, q.began = e, e.wait, e.began
 		}
 	}
+	return cmp.Or(q.oldestSpan(second, c, g), oldest)
 }
 
 // spansOver counts the spans that overlap r, up to most.
