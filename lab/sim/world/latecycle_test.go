@@ -112,3 +112,20 @@ func TestACycleEndsInTimeThoughItsClientPausesAndThenCannotHear(t *testing.T) {
 	s.After(pause, func() { s.Deafen(^c.Host, c.Host, time.Minute) })
 	s.wantKeyHandedOver(t)
 }
+
+// The client's lease is stretched, which leaves no time for a renewal that passes for a sign of life.
+func TestAFarClientThatHearsNothingIsSilentFromItsFirstUnansweredRequest(t *testing.T) {
+	for offset := time.Duration(0); offset < wire.RenewEvery; offset += wire.RenewEvery / 4 {
+		x := newCrossing(120*time.Millisecond, true)
+		x.run(time.Second + offset)
+		c := x.a.client
+		x.Deafen(^c.Host, c.Host, time.Minute)
+		x.Partition(c.Host, x.etcd.shards[x.tables[1]].owner.node.Host, time.Minute)
+		x.a.lock(x.tables[0], keyspace.Exclusive, 2, ignore)
+		x.a.lock(x.tables[1], keyspace.Exclusive, 1, ignore)
+		outcome := x.b.outcomeOf(x.tables[0], 1)
+		if x.run(wire.CycleBound); *outcome != nil {
+			t.Errorf("at an offset of %v, the healthy one's call after 2 s: %v", offset, *outcome)
+		}
+	}
+}

@@ -76,6 +76,8 @@ func (w *World) showRequest(c *Client, r *wire.Request) string {
 	l.add(r.Retreats > 0, "retreats %d", r.Retreats)
 	l.add(r.Passes, "passes")
 	l.add(r.OnlyWaits, "only waits")
+	l.add(r.DeafNs > 0, "deaf for %v", time.Duration(r.DeafNs).Round(time.Millisecond))
+	l.add(r.DistanceNs > 0, "from %v away", time.Duration(r.DistanceNs).Round(time.Millisecond))
 	l.add(len(r.Txns) > 0, "%v", r.Txns)
 	return strings.Join(l, " ")
 }
