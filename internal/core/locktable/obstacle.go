@@ -93,7 +93,7 @@ func (w *Wait) findObstacle(need []held.Claim, o *obstacle) bool {
 	switch {
 	case !o.found():
 		*o = exact
-	case o.entry != nil && !o.cause.long() && w.standing != newcomer && exact.found():
+	case o.entry != nil && !o.cause.long() && (w.standing != newcomer || !onlyKeys(need)) && exact.found():
 		w.preferLongHolder(o, &exact)
 	}
 	o.onlyGaps = !exact.found() && (o.lock.Form == held.Coarsened || o.entry != nil && o.entry.claim.Form == held.Coarsened)
