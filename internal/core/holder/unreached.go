@@ -18,7 +18,7 @@ func (h *Holder) mindUnreached(c *Call, absent *request) {
 			}
 		}
 	}
-	if t.weight == 0 || absent == nil && c.count[shadowed] == 0 || absent != nil && t.mayYield() {
+	if t.weight == 0 || absent == nil && c.count[shadowed] == 0 {
 		return
 	}
 	if absent != nil {
