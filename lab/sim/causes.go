@@ -29,6 +29,8 @@ const (
 	afterOutage = 1250 * ms
 	// afterRefusal is for a client that runs to learn that its call has failed.
 	afterRefusal = 100 * ms
+	// standbyReplaced is how long rule 26.7 allows for that.
+	standbyReplaced = 500 * ms
 	// A client is far from farTrip on. It can need mostTrips beyond the bound, to connect, get credit, try its parts and hear the verdict.
 	farTrip, mostTrips = 100 * ms, 3
 	// leastHindrance is for how long a silence, or a refusal that is held back, must have lasted to count as a cause.
@@ -179,8 +181,12 @@ func (r *run) noteHeldRefusals(needs []timedNeed) {
 }
 
 // mayHoldRefusal reports whether an owner has no wait for a need, and an answer for that transaction which it may not yet send.
+// By rule 26.7 that lasts only while a fault parts the owner from other nodes or from etcd, and then until its standby is replaced.
 func (r *run) mayHoldRefusal(n need) bool {
 	v := &r.views[n.shard]
 	isOwed := func(b branch) bool { return b.txn == n.call.txn && v.node.Owner.Owes(n.shard, b.id) }
-	return v.served() && !r.shown(n) && slices.ContainsFunc(v.branches, isOwed)
+	hasJustStruck := func(f *world.Fault) bool {
+		return felt(f, r.Now-standbyReplaced, r.nodeHosts()|world.Etcd) && (f.A|f.B)&(v.node.Host|world.Etcd) != 0
+	}
+	return v.served() && !r.shown(n) && slices.ContainsFunc(r.Faults, hasJustStruck) && slices.ContainsFunc(v.branches, isOwed)
 }

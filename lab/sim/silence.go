@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"rowlock/internal/net/wire"
@@ -47,10 +48,11 @@ func (r *run) mayBeSilencedIn(t *txn, shard int) bool {
 	return t.wasAwaited(shard, decided) && r.cutOffFrom(r.views[shard].owners, t.client, decided-wire.StretchedLease)
 }
 
-// isEndingForSilence is for a mirrored branch whose end waits for a standby that has failed. Its client can hear of that end first.
+// isEndingForSilence is for a mirrored branch whose end waits for a silent standby. Its client can hear of that end first.
 func (r *run) isEndingForSilence(t *txn) bool {
+	isToldSo := t.cause != nil && strings.Contains(t.cause.Error(), "was silent while others waited")
 	for shard := range r.views {
-		if stalled, _ := r.outageSince(t.began, 1<<shard, true); stalled > 0 && t.mayBeMirrored() && r.views[shard].has(t) && r.mayBeSilencedIn(t, shard) {
+		if stalled, _ := r.outageSince(t.began, 1<<shard, true); (stalled > 0 || isToldSo) && t.mayBeMirrored() && r.views[shard].has(t) && r.mayBeSilencedIn(t, shard) {
 			return true
 		}
 	}

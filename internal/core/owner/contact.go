@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"sync/atomic"
 	"time"
 
 	"rowlock/internal/clock"
@@ -12,7 +13,8 @@ import (
 type contact struct {
 	renewed clock.Time
 	back    clock.Time    // when clients will have had time to return after the latest gap
-	lost    time.Duration // in that gap, and in those that it followed before they had
+	lost    time.Duration // to clients in that gap, and in those that it followed before they had
+	reached atomic.Int64  // a clock.Time, from renewed on: until then some client has shown that the node was within reach
 }
 
 // longestGap is more than the slowest renewals are apart, and less than the shortest lease of a client.
@@ -23,9 +25,22 @@ func (c *contact) note(now clock.Time) {
 		if c.renewed >= c.back {
 			c.lost = 0
 		}
-		c.back, c.lost = now.Add(wire.LongestBreak), c.lost+now.Sub(c.renewed)
+		c.back, c.lost = now.Add(wire.LongestBreak), c.lost+c.unreachedFor(now)
 	}
 	c.renewed = max(c.renewed, now)
+	raise(&c.reached, now)
+}
+
+// noteRequest needs no mutex. A node that misses only the coordinators serves until its lease ends, and has kept no client away meanwhile.
+// A request after a gap shows nothing, since other clients may still be on their way back.
+func (c *contact) noteRequest(r *wire.Request, now clock.Time) {
+	if since := c.unreachedFor(now); since > wire.LongAfter/2 && since <= longestGap && r.DeafNs == 0 {
+		raise(&c.reached, now)
+	}
+}
+
+func (c *contact) unreachedFor(now clock.Time) time.Duration {
+	return max(now.Sub(clock.Time(c.reached.Load())), 0)
 }
 
 // isSound reports whether clients reach the node, and have had time to return.
@@ -54,8 +69,8 @@ func (s *shard) sparedUntil(b *branch) clock.Time {
 		return 0
 	}
 	s.o.mu.Lock()
-	c := s.o.contact
-	s.o.mu.Unlock()
+	defer s.o.mu.Unlock()
+	c := &s.o.contact
 	if c.isSound(s.now) {
 		return 0
 	}

@@ -12,7 +12,7 @@ import (
 // wanting is what a branch keeps for that.
 type wanting struct {
 	stuckCall   uint64         // the one that its client has said waits elsewhere
-	silence     *timer         // nil until it has been awaited: see silence.go
+	silence     *silenceWatch  // nil until it has been awaited: see silence.go
 	hiddenSince clock.Time     // unless 0, since when one of its calls has waited for a shard that is away
 	heldUp      *deadlock.Wait // what the latest WANTED for that has said
 	blocking    []blocking     // for the idle limits

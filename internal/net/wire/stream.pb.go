@@ -395,7 +395,8 @@ type Entry struct {
 	// A held.Change.
 	Change []byte `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	End    bool   `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
-	// It holds for all of the client's branches, and comes only once the shard is frozen.
+	// It holds for all of the client's branches, and comes in a move once the shard is frozen.
+	// For a standby it is a warning that the client is out of touch, which lasts until the next head of any of its branches.
 	Silence *Silence `protobuf:"bytes,6,opt,name=silence,proto3" json:"silence,omitempty"`
 	// The branch enters the stream with this head.
 	First         bool `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
@@ -680,7 +681,7 @@ func (x *Verdict) GetFreed() bool {
 	return false
 }
 
-// For how long the owner had not heard from a client when it froze the shard.
+// For how long the owner had not heard from a client when it froze the shard or warned its standby.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ns    int64                  `protobuf:"varint,1,opt,name=ns,proto3" json:"ns,omitempty"`

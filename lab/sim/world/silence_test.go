@@ -302,8 +302,17 @@ func TestACycleEndsInTimeThoughAClientDiesLateInAFailover(t *testing.T) {
 
 // Rule 12.3.
 func TestAFailoverLateInASilenceDoesNotProlongItsCycle(t *testing.T) {
-	suite.KnownIssue(t)
 	failOverInASilence(t, 1300*time.Millisecond)
+}
+
+// The shard is still away when the 2 s are over.
+func TestAnOwnerThatFreezesLateInASilenceDoesNotProlongItsCycle(t *testing.T) {
+	suite.KnownIssue(t)
+	s := newStandoff(holder.DefaultLease)
+	s.Partition(s.silent.client.Host, ^s.silent.client.Host, time.Minute)
+	s.silent.lock(s.awaited, keyspace.Exclusive, 1, ignore)
+	s.After(1450*time.Millisecond, func() { s.Pause(&s.ownerOf(s.held).Process, time.Minute) })
+	s.wantKeyHandedOver(t)
 }
 
 func TestASilenceRunsOnThroughAFailover(t *testing.T) { failOverInASilence(t, 650*time.Millisecond) }
@@ -348,6 +357,48 @@ func TestACycleEndsInTimeThoughOneMemberIsSilentAndTheOtherMissesItsOwner(t *tes
 	s.silent.lock(s.awaited, keyspace.Exclusive, 1, ignore)
 	outcome := s.healthy.outcomeOf(s.held, 1)
 	if s.run(wire.CycleBound); errors.Is(*outcome, errStillOut) {
+		t.Error("the cycle still stands")
+	}
+}
+
+// The client does not reach the standby, so only the owner can say that it is back.
+func TestASilenceThatHasEndedDoesNotCountAtAPromotion(t *testing.T) {
+	s := newStandoff(time.Minute)
+	c, owner := s.silent.client, s.ownerOf(s.held)
+	s.Partition(c.Host, ^(c.Host | owner.Host), time.Minute)
+	outcome := s.healthy.outcomeOf(s.held, 1)
+	s.Pause(&c.Process, 900*time.Millisecond)
+	s.run(1100 * time.Millisecond)
+	s.Crash(&owner.Process, true)
+	s.runUntil(func() bool { return s.ownerOf(s.held) != owner })
+	if s.run(300 * time.Millisecond); *outcome != errStillOut {
+		t.Errorf("the other's call has returned %v before the client could find the new owner", *outcome)
+	}
+}
+
+// The owner serves until its lease ends, so that time counts towards the silence.
+func TestOnlyTheTimeWithoutALeaseIsAddedToASilence(t *testing.T) {
+	const outage = 1500 * time.Millisecond
+	s := newStandoff(time.Minute)
+	s.Crash(&s.silent.client.Process, false)
+	outcome := s.healthy.outcomeOf(s.held, 1)
+	s.After(100*time.Millisecond, func() { s.LoseQuorum(time.Minute); s.Partition(s.ownerOf(s.held).Host, Etcd, outage) })
+	if s.run(outage + wire.LongestBreak); *outcome != nil {
+		t.Errorf("the healthy one's call: %v", *outcome)
+	}
+}
+
+// No owner has either call, so none asks anybody to yield.
+func TestACycleOfCallsThatAreCutOffCrosswiseEndsThoughBothMayYield(t *testing.T) {
+	s := newStandoff(time.Minute)
+	s.silent.release()
+	a, b := s.begin(s.silent.client), s.healthy
+	a.Durable, a.MayYield, b.MayYield = true, true, true
+	s.take(a, s.held, 1)
+	s.Partition(a.client.Host, s.ownerOf(s.awaited).Host, time.Minute)
+	s.Partition(b.client.Host, s.ownerOf(s.held).Host, time.Minute)
+	ofA, ofB := a.outcomeOf(s.awaited, 1), b.outcomeOf(s.held, 1)
+	if s.run(wire.CycleBound); *ofA == errStillOut && *ofB == errStillOut {
 		t.Error("the cycle still stands")
 	}
 }
