@@ -100,6 +100,7 @@ These entries were written for the present core.
 | **Deadlocks** | |
 | [searchers](searchers.md) | owners report edges, coordinators search them, and a check pins each hop |
 | [renewals-at-standbys](renewals-at-standbys.md) | a client renews at its standbys too, so a promoted one knows who is alive |
+| [warning-the-standby](warning-the-standby.md) | an owner tells its standby of a silent client, so a promotion gives that no new time |
 | [silent-clients](silent-clients.md) | a silent client loses the locks that could be on a cycle, whatever its lease |
 | [lost-waits](lost-waits.md) | *superseded:* the searchers keep the waits of a lost owner; which cycles no protocol can see |
 | **Failures** | |

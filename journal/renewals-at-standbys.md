@@ -27,6 +27,8 @@ A node remembers the clients of its last 4,096 closed sessions at least, so a br
 
 A seed can be another name for the standby, and a second session would fence the first. So a link notes its node's own address, and the client renews over that link if it has one.
 
+[A warning from the owner](warning-the-standby.md) now takes that lower bound away.
+
 ## What it costs
 
 A client with mirrored transactions has one more connection for each standby that it would not use anyway, and renews there as often as at an owner. A change of standby is announced to the owner's clients. None of this was timed.

@@ -273,6 +273,10 @@ These are fixed.
 |  | [A stale map failed a call whose client had no fault](a-stale-map-failed-a-call.md) |
 |  | [A refused `TRY` hid its cycle for a round trip or more](a-refused-try-hid-its-cycle.md) |
 |  | [A pass at a busy key was not counted](a-pass-at-a-busy-key-was-not-counted.md) |
+|  | [Some passes were not counted](some-passes-were-not-counted.md) |
+|  | [A range behind a moving queue did not step aside](a-range-behind-a-moving-queue-did-not-step-aside.md) |
+|  | [A far client's deafness was reported late](a-far-clients-deafness-was-reported-late.md) |
+|  | [An unreached call that might yield kept its cycle](an-unreached-call-that-might-yield-kept-its-cycle.md) |
 |  | [A disk dropped a prepared branch that changed while its image was read](a-disk-dropped-a-branch-that-changed-during-its-image.md) |
 |  | [A count relied on a range that an earlier call could not](a-count-relied-on-a-range-that-an-earlier-call-could-not.md) |
 |  | [A refused call's other part passed a rising limit](a-refused-calls-other-part-passed-a-rising-limit.md) |

@@ -8,7 +8,7 @@ Ids: none (found later). State: open.
 
 | case | the cycle stands for |
 | --- | --- |
-| A client falls silent, and over 0.75 s later the owner where it is awaited fails or loses its lease. | 2.1 s on real processes, and by calculation up to 2.8 s |
+| A client falls silent, and about a second later the owner where it is awaited fails or loses its lease. | until the shard serves again, which by calculation is up to 2.7 s |
 | A client is back for a moment, and fails again before it has sent its call. Or the clients of two members fail in turn. | up to 2 s from the last fault |
 | No owner has any of the cycle's calls, and some member's client is also silent where it holds its locks. | until a lease ends, or a call gives up after 10 s |
 | A caller of the public API is silent, and its call has not reached its node. | its lease |
@@ -18,6 +18,7 @@ Ids: none (found later). State: open.
 
 **Attempts.** To give 0.6 s in place of 0.75 s after a promotion mended one seed of three, and was not kept.
 [Renewals at standbys](../renewals-at-standbys.md) then let the silence run on through a failover. That leaves the failover itself, and 0.4 s for the waiter to ask again.
+[A warning to the standby](../warning-the-standby.md) then took the 0.4 s away. That leaves the failover itself, and the entry sorts what the seeds still show.
 
 **The first case cannot be wholly fixed beside rule 17.2.** Let a client fall silent as its call closes a cycle.
 
@@ -34,6 +35,6 @@ To keep the 2 s, an awaited transaction would have to be aborted after 0.8 s of 
 - A node could report its silent callers to the owners. But a long lease is the documented way to use the API by hand, with no renewals, and that example's first transaction would be aborted.
 - A move could carry the waits of prepared branches. That brings back `owner/carry.go`, whose stale waits made false victims.
 
-**Tests.** `TestAFailoverLateInASilenceDoesNotProlongItsCycle`, `TestACycleEndsInTimeThoughItsClientPausesAndThenCannotHear`, `TestACycleEndsInTimeThoughOneMemberIsSilentAndTheOtherMissesItsOwner` and `TestAMoveHidesNoCycleThroughAPausedPreparedMember` in `lab/sim/world`, and `TestASilentCallerWithALongLeaseHoldsUpNoOtherHolder` in `internal/node/gateway`, are marked as expected to fail.
+**Tests.** `TestAnOwnerThatFreezesLateInASilenceDoesNotProlongItsCycle`, `TestACycleEndsInTimeThoughItsClientPausesAndThenCannotHear`, `TestACycleEndsInTimeThoughOneMemberIsSilentAndTheOtherMissesItsOwner` and `TestAMoveHidesNoCycleThroughAPausedPreparedMember` in `lab/sim/world`, and `TestASilentCallerWithALongLeaseHoldsUpNoOtherHolder` in `internal/node/gateway`, are marked as expected to fail.
 
 **A second model's reading.** The three steps show a conflict, but not that the 2 s must lose it. Rule 17.2's pause and rule 17.5's longer lease both rank below them. Step 3 also overlooks that the waiter's call could fail with no victim, as under rule 12.7. All the cases stay open.
