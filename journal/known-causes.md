@@ -17,7 +17,7 @@ A cause is asked for anew at every audit. So a cycle that outlasts what its caus
 | [an owner fails under a lease of over 1 s](bugs/a-cycle-outlasts-a-slow-failover.md) | A former owner of its shard had been promised such a lease, and the shard was away for over 1.1 s. | 1.25 s after the outage |
 | [a client is silent, and a shard is away](bugs/some-cycles-escape-the-rule-for-silent-clients.md) | A member's client was out of touch for 0.5 s, and a shard of the cycle had an outage. | 1.25 s after a promotion, or 2 s after another outage or the client's latest fault |
 | [clients fail one after another](bugs/some-cycles-escape-the-rule-for-silent-clients.md) | Its members' clients had two faults or more, for 0.5 s in all. | 2 s after the latest began or ended |
-| [a refusal waits for a standby](bugs/a-refusal-waits-for-a-standby.md) | An owner lacks one of its waits, and has owed that transaction an answer for 0.5 s. | 0.1 s after that answer, and at most 0.9 s after the last fault between that owner and other nodes or etcd |
+| [a refusal waits for a standby](bugs/a-refusal-waits-for-a-standby.md) | An owner lacks one of its waits, and has owed that transaction an answer for 0.5 s. | 0.1 s after that answer, and at most 0.9 s after the last fault of a node or of etcd that reaches that owner |
 | [a client is far away](bugs/a-far-clients-cycle-needs-too-many-round-trips.md) | A member's round trip takes 0.1 s or more. | three round trips past the bound, or six with little credit |
 
 A far member adds its round trips to the other four. A held refusal also explains a wait that no owner knows of, with no least time.

@@ -51,4 +51,4 @@ The arithmetic is against any small change. A silence takes 1.55 s, and rule 12.
 ## Wrong guesses
 
 - That seven in ten failures had one cause, since they had one name.
-- That a seed which passes after a change was mended by it. Of the 46, 34 passed afterwards, and fresh seeds failed nearly as often as before. One more message gives a run another course.
+- That a seed which passes after a change was mended by it. Of the 46, 33 passed afterwards, and fresh seeds failed nearly as often as before. One more message gives a run another course.

@@ -12,3 +12,5 @@ Ids: none (found later). State: open.
 The owner would have to know whether any removal is unacknowledged. That was not built.
 
 **Test.** `TestACycleEndsInTimeThoughARefusalWaitsForAStandbyThatCannotBeReplaced` in `lab/sim/world` is marked as expected to fail.
+
+**In the simulator** this cause explains a delay only while some fault of a node or of etcd lasts, and for 0.9 s afterwards. Rule 26.7 allows no fixed bound, since it lets answers wait for as long as the standby cannot be replaced.
