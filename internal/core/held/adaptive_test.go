@@ -185,3 +185,19 @@ func TestWhatCannotBeCoarsenedGetsAQuarter(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplacementStraddlesOnlyWithOverTheLeastBudgetOnEachSide(t *testing.T) {
+	const least = keyspace.LeastBudget
+	withAndWithoutPacking(t, func(t *testing.T, newRig rigMaker) {
+		for _, c := range []struct {
+			inside, outside int
+			want            Status
+		}{{least, 5 * least, Fits}, {least + 1, 5 * least, Straddles}, {5 * least, least, Fits}, {5 * least, least + 1, Straddles}} {
+			r := newRig(plenty, Limits{Budget: least, ExactLimit: 10 * least, Least: least})
+			b := r.Begin()
+			r.lockInCalls(t, b, shared, keysFrom(0, c.inside+c.outside, 4))
+			r.lockInCalls(t, b, exclusive, keysFrom(1, least, 2))
+			expect(t, r.lock(b, exclusive, key(-1), key(4*c.inside-1)), c.want)
+		}
+	})
+}
