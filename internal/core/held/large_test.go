@@ -115,18 +115,18 @@ func TestLargeCallIsGrantedWithoutALookAtEachKey(t *testing.T) {
 		return other.Call
 	}
 	// These come before the last frame. The call has every fourth account.
-	for name, meanwhile := range map[string]func(r *rig, h *Holding, others *rig) (moreKeys int){
-		"nothing": func(*rig, *Holding, *rig) int { return 0 },
-		"another call of its own": func(r *rig, h *Holding, _ *rig) int {
+	for name, meanwhile := range map[string]func(t *testing.T, r *rig, h *Holding, others *rig) (moreKeys int){
+		"nothing": func(*testing.T, *rig, *Holding, *rig) int { return 0 },
+		"another call of its own": func(_ *testing.T, r *rig, h *Holding, _ *rig) int {
 			ownCall(r, h, account(1), account(4), account(4*n-4))
 			return 1
 		},
-		"one that fails": func(r *rig, h *Holding, _ *rig) int {
+		"one that fails": func(_ *testing.T, r *rig, h *Holding, _ *rig) int {
 			call := ownCall(r, h, account(1), account(4), account(4*n-4))
 			r.Undo(h, call, call, nil)
 			return 0
 		},
-		"another's large call among its keys": func(r *rig, _ *Holding, others *rig) int {
+		"another's large call among its keys": func(t *testing.T, r *rig, _ *Holding, others *rig) int {
 			h, _ := others.begin(others.Begin(), testTable)
 			for i := 0; i < n; i += 2000 {
 				var frame []keyspace.Key
@@ -139,7 +139,7 @@ func TestLargeCallIsGrantedWithoutALookAtEachKey(t *testing.T) {
 			must(t, work <= meter.Bound, "its grant does %d units of work", work)
 			return 0
 		},
-		"a holder of one of its keys": func(r *rig, h *Holding, others *rig) int {
+		"a holder of one of its keys": func(t *testing.T, r *rig, h *Holding, others *rig) int {
 			b := others.Begin()
 			expect(t, others.lock(b, keyspace.KeyShare, account(n)), Fits)
 			work := meter.Count(func() {
@@ -168,7 +168,7 @@ func TestLargeCallIsGrantedWithoutALookAtEachKey(t *testing.T) {
 				for i, frame := range slices.Collect(slices.Chunk(keys[:n-2000], 2000)) {
 					r.Stage(h, &r.ask, []keyspace.Mode{exclusive, keyspace.NoKeyUpdate}[i/50], frame)
 				}
-				want := n + meanwhile(r, h, others)
+				want := n + meanwhile(t, r, h, others)
 				r.Stage(h, &r.ask, keyspace.NoKeyUpdate, keys[n-2000:])
 				work := meter.Count(func() { expect(t, r.finish(h), Fits) })
 				must(t, work <= meter.Bound && h.Entries() == want, "the grant does %d units of work, and leaves %d entries", work, h.Entries())
