@@ -206,6 +206,21 @@ func TestLargeCallBeginsTheNextWithoutALookAtEachKey(t *testing.T) {
 	})
 }
 
+func TestLargeCallIsUndoneBeforeALaterOneWithoutALookAtEachKey(t *testing.T) {
+	const n = 200_000
+	meteredBothWays(t, func(t *testing.T, newRig rigMaker) {
+		r := newRig(plenty, Limits{Budget: mostEntries})
+		b := r.Begin()
+		expect(t, r.lockInFrames(b, shared, n, 2), Fits)
+		expect(t, r.lockInFrames(b, exclusive, n, 2), Fits)
+		h := b.Holding(testTable)
+		r.ask = Ask{Call: 3, Floor: 2, Claims: []Claim{{Mode: exclusive, Keys: keysFrom(0, 4, 1)}}}
+		expect(t, r.finish(h), Fits)
+		work := meter.Count(func() { r.Undo(h, 2, 2, nil) })
+		must(t, work <= meter.Bound && h.Entries() == n+2 && h.tally.entriesIn(exclusive) == 4, "it does %d units of work, and leaves %+v", work, h.tally)
+	})
+}
+
 // TestTheGrantOfAHugeCallIsAShortStep, in package sim, runs this. The call names each key in two modes.
 func TestTheLastFrameOfAHugeCallLooksAtFewKeys(t *testing.T) {
 	metered(t, func() {

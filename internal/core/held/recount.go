@@ -8,7 +8,7 @@ import (
 
 // A key counts once, in its strongest mode. So a key with several records must be looked up when it loses one, which is too slow for
 // a rollback of millions. Each record therefore knows its gain: what it adds to the count of keys, given all records of earlier calls.
-// The gains of a holding add up to its count, and the last calls take theirs with them.
+// The gains of a holding add up to its count, and the last calls take theirs with them. So do others, but for the keys of later calls.
 type gain [keyspace.NumModes]int32
 
 func (g *gain) add(o gain, times int32) {
@@ -132,9 +132,13 @@ func (r *record) shareGains(keys []keyspace.Key) {
 // If c is final and no coarsening, it also brings the gains up to date. A coarsening counts what it leaves if that is less.
 func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
 	t := h.tally
-	_, end := h.calls(c.first, c.last)
-	takesLastCalls := len(c.cover)+len(c.keys) == 0 && end == len(h.records) && !h.mayHavePacked(c.first)
-	byGains := takesLastCalls && !slices.ContainsFunc(losses, func(l loss) bool { return l.record.added < h.gainsFrom })
+	takesCalls := len(c.cover)+len(c.keys) == 0 && !h.mayHavePacked(c.first)
+	byGains := takesCalls && !slices.ContainsFunc(losses, func(l loss) bool { return l.record.added < h.gainsFrom })
+	if byGains {
+		var later []keyspace.Key
+		later, byGains = h.doublesAfter(c, losses)
+		s.uncountLater(&t, h, c, later)
+	}
 	var doubles [keyspace.NumModes]int // the keys in losses that may have other records
 	for _, l := range losses {
 		r, n := l.record, l.record.keys.len()-len(l.rest)
@@ -176,6 +180,36 @@ func (s *Store) tallyAfter(h *Holding, c *cut, losses []loss) tally {
 		}
 	}
 	return t
+}
+
+// doublesAfter returns the keys of the calls after an undo that may have other records. It gives up if those calls have more keys than the losses.
+func (h *Holding) doublesAfter(c *cut, losses []loss) (keys []keyspace.Key, few bool) {
+	_, end := h.calls(c.first, c.last)
+	most := 0
+	for _, l := range losses {
+		most += l.record.keys.len()
+	}
+	for _, r := range h.records[end:] {
+		if most -= 1 + r.keys.len(); most < 0 {
+			return nil, false
+		}
+		if r.doubled {
+			keys = r.keys.appendTo(keys)
+		}
+	}
+	keyspace.Sort(keys)
+	return slices.Compact(keys), true
+}
+
+// uncountLater counts those keys as an undo leaves them, and takes them out of the gains of its losses. The rest of those gains can then just go.
+func (s *Store) uncountLater(t *tally, h *Holding, c *cut, keys []keyspace.Key) {
+	before := h.findFirsts(nil, keys, everyRecord)
+	after := h.findFirsts(nil, keys, func(o *record, at int) bool { return !c.takes(o, only(keys[at])) })
+	for i := range keys {
+		t.move(before[i].strongest(nil), after[i].strongest(nil))
+		before[i].credit(-1)
+		after[i].credit(1)
+	}
 }
 
 // countLeft returns how many keys of the listed records count in mode after a coarsening. That takes a key's weaker records with its stronger, so none changes mode.

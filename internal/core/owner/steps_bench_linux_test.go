@@ -40,6 +40,7 @@ func BenchmarkSteps(b *testing.B) {
 		{"life", func(s *settlement) { s.live(rows) }},
 		{"huge-calls", func(s *settlement) { s.take(x, 0, rows); s.hugeCalls(rows) }},
 		{"huge-upgrades", func(s *settlement) { s.take(shared, 0, rows); s.hugeCalls(0) }},
+		{"odd-calls", func(s *settlement) { s.take(shared, 0, rows); s.oddCalls() }},
 		{"too-huge", func(s *settlement) {
 			s.take(x, 0, rows)
 			frames := s.frames(x, s.keys(rows, 2*huge))
@@ -193,30 +194,38 @@ func (s *settlement) hugeCalls(from int) {
 
 	blocker := s.bystander(keys[len(keys)/2:][:1])
 	blocker.Mode = uint32(keyspace.KeyShare)
-	scene("that waits for a second", s.frames(x, keys), func() { s.ask(s.others, blocker) }, func() {
-		for range 100 {
-			for _, n := range s.nodes {
-				n.now = n.now.Add(10 * ms)
+	waitFor := func(txn uint64) func() {
+		return func() {
+			for range 100 {
+				for _, n := range s.nodes {
+					n.now = n.now.Add(10 * ms)
+				}
+				s.send(s.own, &wire.Request{Op: wire.Op_PING})
+				s.send(s.others, &wire.Request{Op: wire.Op_PING})
 			}
-			s.send(s.own, &wire.Request{Op: wire.Op_PING})
-			s.send(s.others, &wire.Request{Op: wire.Op_PING})
+			s.ask(s.others, releaseOf(txn))
 		}
-		s.ask(s.others, releaseOf(blocker.Txn))
-	})
+	}
+	scene("that waits for a second", s.frames(x, keys), func() { s.ask(s.others, blocker) }, waitFor(blocker.Txn))
 
-	rival := func() []*wire.Request {
-		frames := s.frames(x, s.keys(5**settledRows, wire.MaxExactKeys))
+	apart := s.keys(5**settledRows, wire.MaxExactKeys)
+	rival := func(mode keyspace.Mode, keys []keyspace.Key) []*wire.Request {
+		frames := s.frames(mode, keys)
 		s.txns++
 		for _, q := range frames {
 			q.Txn, q.Call, q.Floor, q.Holder = s.txns, 1, 1, false
 		}
 		return frames
 	}
-	theirs := rival()
+	theirs := rival(keyspace.KeyShare, keys)
+	s.ask(s.others, theirs...)
+	scene("behind a holder of all", s.frames(x, keys), nothing, waitFor(theirs[0].Txn))
+
+	theirs = rival(x, apart)
 	scene("beside another's huge call", s.frames(x, keys), func() { s.ask(s.others, theirs...) }, nothing)
 	s.ask(s.others, releaseOf(theirs[0].Txn))
 
-	theirs, blocker = rival(), s.bystander(s.keys(5**settledRows, 1))
+	theirs, blocker = rival(x, apart), s.bystander(s.keys(5**settledRows, 1))
 	scene("beside one that waits", s.frames(x, keys), func() { s.ask(s.others, blocker); s.send(s.others, theirs...) }, nothing)
 	s.ask(s.others, releaseOf(theirs[0].Txn))
 
@@ -230,6 +239,24 @@ func (s *settlement) hugeCalls(from int) {
 		lockMore()
 	}
 	scene("among another's million", s.frames(x, keys), lockMore, nothing)
+}
+
+// oddCalls has two more huge calls. The first can have no drafts.
+func (s *settlement) oddCalls() {
+	const x = keyspace.Exclusive
+	keys := s.keys(0, wire.MaxExactKeys)
+	frames := s.framesOfCall(s.frames(x, keys[:len(keys)/2]), keyspace.NoKeyUpdate, keys[:len(keys)/2])
+	s.time("each key in two modes", func() { s.ask(s.own, frames...) })
+	s.rollBack(s.calls)
+
+	frames = s.frames(x, keys)
+	s.ask(s.own, frames...)
+	later := s.frames(x, s.keys(0, 100))
+	later[0].Floor = frames[0].Call
+	s.ask(s.own, later...)
+	s.time("undone, and not a later one", func() {
+		s.ask(s.own, &wire.Request{Op: wire.Op_UNDO, Txn: 1, Call: frames[0].Call, LastCall: frames[0].Call})
+	})
 }
 
 func (s *settlement) coarsen(mode keyspace.Mode, keepGaps bool, keys []keyspace.Key) {

@@ -258,9 +258,16 @@ func (g *group) find(l *leaf, key []byte, hash uint64) (call uint64, after int, 
 func (g *group) delete(keys []keyspace.Key, entries []entry) {
 	g.own()
 	others, lowered := entries[:0], false
+	var space [64]byte
+	l, at := &g.leaves[0], -1
 	for i, e := range entries {
-		l := &g.leaves[g.fences.child(keys[i])]
-		if at, found := g.inLeaf(l, e.key); found {
+		// The keys that a range absorbs are neighbours, and need no search.
+		found := len(entries) > 1 && at+1 < int(l.n) && l.isLive(at+1, g.leavesTo) && bytes.Equal(l.appendKey(space[:0], at+1), e.key)
+		if at++; !found {
+			l = &g.leaves[g.fences.child(keys[i])]
+			at, found = g.inLeaf(l, e.key)
+		}
+		if found {
 			g.lost, lowered = g.lost+1, lowered || l.maxCall >= g.leavesTo
 			l.delete(at)
 		} else {

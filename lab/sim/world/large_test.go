@@ -168,7 +168,11 @@ func TestLargeCallAwaitsTheHoldersOfSomeOfItsKeys(t *testing.T) {
 			keys = append(keys, keyspace.Bytes(fmt.Appendf(nil, "%064d", i)))
 		}
 		taken := keys
-		holders := l.holders(100, keyspace.Exclusive, func() []keyspace.Key { taken = taken[499:]; return taken[:1] })
+		holders := l.holders(100, keyspace.Exclusive, func() []keyspace.Key { taken = taken[99:]; return taken[:1] })
+		holders = append(holders, l.begin(l.Clients[0]))
+		for some := range slices.Chunk(taken[1:], 100) { // and one has all the rest
+			l.await(nil, l.lock(holders[100], 0, keyspace.Exclusive, some...))
+		}
 		settlement, held := l.waiter()
 		var call *outcome
 		meter.Exempt(func() { call = l.lock(settlement, 0, keyspace.Exclusive, keys...) }) // its caller sorts and packs them

@@ -127,7 +127,9 @@ func (r *Reporter) addNeed(n *need, w *wait, p piece) bool {
 // A range can have 100,000 holders. If there are more than most, Work asks every holding of the table, which can be done in slices.
 func (r *Reporter) findHolders(c *claim, w *wait, most int) bool {
 	own, need, fits, met := w.Holding, c.asNeed(), true, 0
-	crowded := func() bool { return c.holds.Len() > most || (c.isCover || c.cover != nil) && met > most }
+	crowded := func() bool {
+		return c.holds.Len() > most || (c.isCover || c.cover != nil || c.drafted != nil) && met > most
+	}
 	add := func(_ *held.Claim, l held.Lock) bool {
 		fits, met = fits && (!c.counts(l) || r.addHold(c, l.Holding, w)), met+1
 		return fits && !crowded()
