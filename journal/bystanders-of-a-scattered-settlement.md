@@ -123,6 +123,8 @@ Next, take work from the owner's poller, where a call of 1,000 keys of 36 bytes 
 
 ## Steps
 
+[Later work](drafts-of-a-huge-call.md) has shortened most of these, and replaced their benchmark.
+
 These are from `BenchmarkLongestSteps` with 2M keys, on a busy machine, in ms. Each cell is integers, and keys of 36 bytes. The benchmark now collects before it times.
 
 | step | before | now |

@@ -1,53 +1,97 @@
-# A huge call's records are drafted as its frames come, and some steps still take over 5 ms
+# A huge call's records are drafted as its frames come, and a few steps still take over 5 ms
 
-- **Problem.** The adaptive budget is to be the default once no step takes over 5 ms. A call of 500,000 upgrades took 0.3 s, and coarsenings of keys in two modes up to 34 ms.
-- **Options.** Coarsen every call of over 10,000 keys; grant in slices; do the work for each key before the step, and keep it for as long as the holding does not change.
-- **Choice.** The last. It changes no answer. A coarsening likewise hands its plan's count to its grant.
-- **Deciding number.** The store grants 500,000 upgrades in 0.6 ms, and took 300 to 500.
-- **Status.** The code is in 20f8b9f4, eb3f0cc2 and a2cd37b0, and is taken out until it has had a check from outside and the planted bugs. With it **the goal is still missed**: by three kinds of coarsening, and by a huge call beside another call of its transaction.
+- **Problem.** The adaptive budget is to be the default once no step takes over 5 ms. A call of 500,000 upgrades took 0.2 to 0.6 s, and coarsenings of keys in two modes up to 46 ms.
+- **Options.** Coarsen every call of over 10,000 keys; grant in slices; do the work for each key before the step, and void it at any change; or do that, and redo only the keys that somebody has touched since.
+- **Choice.** The last. It changes no answer. A coarsening and an `Unlock` likewise read their packed keys once, and hand them from their count to their change.
+- **Deciding number.** With 8M keys held and mirrored, the longest step of a call of 500,000 keys is under 4.5 ms in 107 of 108 runs, and 11 in the other. It was 4 to 630 ms.
+- **Status.** It stands. **The goal is met for keys in one mode without `keep-gaps`, but for rare outliers, and [missed in some other cases](#what-is-left).**
 
-*The code of what lost.* Neither was built. The first is a table lock for a call that fits. The second lets a waiter or a promoted standby see half of a grant.
+*The code of what lost.* Drafts that any change voids are eb3f0cc2, and a bitmap for inboxes is 878be8c7. The first two options were not built. One is a table lock for a call that fits, and the other lets a waiter or a promoted standby see half of a grant.
 All checks here were model-run.
+
+## The rule
+
+Each frame does for its keys what the plan, the search for conflicts, the grant and the stream would do, and leaves a draft of the record. Whoever then adds keys to the table looks them up in the drafts, at a cost that goes by its own keys, and leaves a note of those that are there.
+A note from the same transaction makes a key unsure, so it is counted again. A note from another names a rival, which is searched for just that key. Two large calls leave each other notes as their frames come.
+
+That one rule covers another call of the transaction, a call that waits, a call among another's millions, and two huge calls at once. Drafts belong to a claim, so a call may have several modes. Short frames are joined into full records, so their number no longer matters.
+The reporter of edges takes a drafted claim whole. It used to cut it into runs of 256 keys, and to copy and search each.
 
 ## Figures
 
-These are medians of three runs on 32 quiet cores, with eight benchmarks at a time and 2M keys held, in ms. Each cell is integers, and keys of 36 bytes. Single runs differ by a factor of two.
+`BenchmarkSteps` in `internal/core/owner` times every step of an owner and its standby, with 8M random keys held. These are from 32 quiet cores, with 14 scenes at a time and `GOMAXPROCS=4`, in ms of the thread's own time.
+Each cell is the median step and then the longest, in the worse of two runs. For a coarsening it is the one step, in both runs. "Before" is the longest at either node, in one run of c0e6f9a6 for each kind of key.
 
-| `BenchmarkLongestSteps` in `internal/core/held` | before | now |
-| --- | --- | --- |
-| the grant of 500,000 new keys | 5.9, 7.1 | 0.8, 0.7 |
-| that of 500,000 upgrades | 301, 503 | 0.6, 0.6 |
-| the call after that | 12, 13 | 0.3, 0.4 |
-| a coarsening that keeps 511 gaps | 12, 12 | 5.1, 5.0 |
-| the same over as many shared keys | 34, 27 | 11, 10 |
-| a coarsening over 9,000 of 2M shared keys | 18, 13 | 5.0, 6.5 |
-| one of `NoKeyUpdate` around 9,000 exclusive keys | 3.6, 9.5 | 4.4, 7.4 |
+| step | before | owner: integers | 16 bytes | 36 bytes | standby: integers | 16 bytes | 36 bytes | under 5 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| calls of 1 and 10 | 0.7 | 0.01, 0.5 | 0.01, 0.8 | 0.01, 0.8 | 0.01, 0.6 | 0.01, 0.7 | 0.01, 0.6 | yes |
+| calls of 1,000 | 8.7 | 0.2, 7.3 | 0.2, 8.6 | 0.2, 8.6 | 0.2, 5.2 | 0.2, 7.9 | 0.3, 7.9 | but for outliers |
+| a call of 500,000 new keys, in nine scenes | 302 | 0.3, 11.0 | 0.3, 2.9 | 0.2, 3.8 | 0.2, 2.3 | 0.4, 1.9 | 0.3, 1.4 | but for one outlier |
+| the same of upgrades | 633 | 0.8, 2.7 | 0.9, 4.3 | 0.5, 4.3 | 0.4, 1.4 | 1.0, 2.0 | 1.2, 2.1 | yes |
+| a call of 1M, which coarsens | 541 | 0.9, 4.5 | 0.7, 7.4 | 0.3, 2.9 | 0.02 | 0.02 | 0.02 | but for one outlier |
+| a bystander's range | 0.14 | 0.01, 0.16 | 0.01, 0.09 | 0.01, 0.13 | | | | yes |
+| `RollbackTo`, of 2M keys | 0.6 | 0.2, 0.4 | 0.2, 0.5 | 0.2, 1.1 | 0.2, 0.5 | 0.2, 0.6 | 0.2, 0.5 | yes |
+| that, or the undo, of a huge call | 1.5, or 320 | 0.8 | 1.6 | 1.5 | 0.7 | 1.4 | 1.4 | yes |
+| `Unlock` of 1,000 | 4.4 | 0.1, 2.4 | 0.1, 3.8 | 0.03, 1.5 | 1.5, 1.9 | 0.6, 3.5 | 0.9, 1.6 | yes |
+| `Unlock` of 100,000 | 6.9 | 1.0, 2.2 | 1.2, 1.8 | 0.5, 1.2 | 1.1, 4.6 | 2.7, 3.4 | 0.9, 1.6 | yes |
+| `Release` | 0.06 | 0.01 | 0.01 | 0.01 | 0.06 | 0.11 | 0.06 | yes |
+| a first copy | 2.3 | 0.02, 2.4 | 0.02, 3.1 | 0.01, 2.1 | 0.4, 1.1 | 0.3, 1.3 | 0.2, 0.8 | yes |
+| a move | 0.9 | 0.01, 1.0 | 0.01, 1.1 | 0.01, 1.5 | 0.3, 1.4 | 0.3, 0.8 | 0.2, 1.2 | yes |
+| a coarsening of one mode, of upgrades, or of both writing modes | 2.1 | 0.2 | 0.3 | 0.3 | 0.05 | 0.09 | 0.08 | yes |
+| one of `NoKeyUpdate` around 9,000 exclusive keys | 15 | 2.1, 3.0 | 3.9, 4.2 | 4.5, 4.9 | 0.03 | 0.04 | 0.04 | barely |
+| one over 9,000 of 8M shared keys | 13 | 5.3, 5.8 | 3.7, 3.8 | 4.0, 4.0 | 5.1, 5.6 | 3.2, 3.2 | 3.5, 4.6 | **no** |
+| one that keeps 511 gaps | 12 | 3.8, 4.8 | 4.3, 4.4 | 4.4, 7.2 | 0.4 | 0.3 | 0.4 | **not always** |
+| the same over as many shared keys | 46 | 4.3, 4.9 | 5.6, 8.6 | 6.7, 7.0 | 2.0 | 3.6 | 3.3 | **no** |
+| a call of 1M that keeps gaps | | 21, 28 | 26, 26 | 27, 32 | 0.02 | 0.02 | 0.3 | **no** |
+| a huge call that names each key in two modes | | 194, 245 | 236, 353 | 294, 351 | 1.1 | 1.5 | 1.2 | **no** |
 
-`BenchmarkHugeCall` in `internal/core/owner` adds the lock table and the stream to a standby. This is the slowest of a call's 500 frames.
+The 320 ms are from a busy machine with 1M keys, for an undo while a later call stays. Three of the nine scenes were not run before. The nine scenes are: alone, beside its own call, in two modes, beside holders and a waiter, waiting for one holder, waiting for a holder of all its keys, beside another's huge call that is granted, beside one that waits, and among another's million keys.
 
-| beside | new keys, before | now | upgrades, before | now |
-| --- | --- | --- | --- | --- |
-| nobody | 9.7, 66 | 5.8, 4.3 | 332, 383 | 6.3, 5.4 |
-| 100 holders of ten keys | 14, 58 | 4.9, 5.7 | 369, 375 | 5.1, 4.7 |
-| those, and a waiter | 17, 73 | 3.5, 5.9 | 280, 380 | 4.1, 8.0 |
-| another call of its transaction | 56, 116 | 43, 73 | 340, 360 | 296, 346 |
+**The outliers are not explained.** Those of calls of 1,000 are as large before as after, and at both nodes. They were 7 to 9 ms at the owner in each run that was the machine's first to need so much memory, and 2.0, 5.6 and 3.1 in the runs after those. So page faults are the likely cause.
+The other two did not recur in the second run, or in an earlier sitting. By the clock, single steps took up to 12 ms, and one of a move 20. That includes the time that the runtime or the kernel kept the thread waiting. The benchmark has no network, and runs rebuilds on the same thread.
 
-In single runs on a busy machine, the last frame took 1.9 to 2.5 ms beside the waiter. Where another was slower, it was one in the middle of the call. The collector or page faults are the likely cause, and that was not checked.
+## What each change gains
+
+These are single runs with 1 to 2M keys of 36 bytes, on a busy machine, in ms. Each begins from the drafts of eb3f0cc2 and a2cd37b0, or from the row above it.
+
+| change | step | before | after |
+| --- | --- | --- | --- |
+| notes, and drafts for each claim | upgrades that wait; in two modes; among a million | 174; 257; 45 | 2.5; 1.9; 3.5 |
+| a fold weighs its drafts | a call of 1M upgrades | 277 | 1.2 |
+| short frames make full records | upgrades beside their own call | 5.9 | 3.4 |
+| two calls compare their drafts | beside a huge call; beside one that waits | 18; 104 | 1.7; 1.6 |
+| an undo looks up only later calls' keys | a huge call before another | 323 | 1.8 |
+| the set's own count of keys in two modes | around 9,000 exclusive keys | 9.6 | 2.2 |
+| one pass of an inbox for each gap | the plan that keeps gaps | 4.3 | 2.7 |
+| that, and one reading for rule 6.5 and the count | the same over shared keys | 12 | 7.2 |
+| one reading, and no search of a mode that goes | plan and grant over 9,000 shared keys | 10 | 4.9 |
+| one search of the pack in place of three | `Unlock` of 1,000 among 8M integers | 2.3 | 1.1 |
+| 7359c0f5: a batch ends before it is too long | the standby's `Unlock` of 100,000 integers | 6.3 | 2.9 to 4.6 |
+
+Two shortcuts in deleting, for one key of an inbox and for neighbours in a leaf, showed no gain beyond the noise by themselves.
 
 ## Wrong guesses
 
-- That the store's benchmark showed the step. With long keys, a mirrored owner took nine times as long, since it encoded every key for the standby. It also looked each up among the thin grants, the hashed keys and the waits.
+- That the store's benchmark showed the step. With long keys, a mirrored owner took nine times as long, since it encoded every key for the standby. A waiting call's longest step was in the reporter of edges.
 - That 256 pieces were a free way to keep gaps within 5 ms. A table with 300 clusters of keys then lost gaps that it had kept.
+- That a bitmap of where an inbox has keys would spare most searches of gaps. By our reckoning a third of the gaps do have a key there, and no gain showed. Nor did a loop without a dependent load.
+- That a pointer in each claim cost nothing. It put 8,000 waiters 0.4 bytes each over a test's bound. Waits without frames now keep 96 bytes less.
+
+## Checks
+
+The naive model compares each waiting call's count, conflicts and shared keys with and without its drafts. Of 14 bugs that were put in on purpose, it caught nine. The other five got tests of their own, which pass on the code before too.
+The simulator drafts every call of several frames in the seeds that narrow `PackAbove`. The metered tests of drafts fail on the code before.
 
 ## Cost
 
-A staged call has its keys three times if it is mirrored: as they came, as records, and encoded. That is 8 MB more for 500,000 integers, and about 35 MB for keys of 36 bytes. It is charged, and given up if a frame would otherwise be refused.
-The plan still asks for room for the whole records. So within that much of a threshold, such a call is coarsened or refused sooner than it was.
+A staged call of over 1,024 keys has its keys three times if it is mirrored: as they came, as records, and encoded. That is 8 MB more for 500,000 integers, and about 35 MB for keys of 36 bytes. It is charged, and given up if a frame would otherwise be refused.
+The plan still asks for room for the whole records. So within that much of a threshold, such a call is coarsened or refused sooner than it was. While a table has drafts, each grant there costs a search of each of them, up to 64.
+In the lock table, a short transaction took 3.59 µs before and 3.65 after, and a hand-over 8.4 and 8.3. Those are medians of 25 alternating runs on a busy machine. `night` and `uniform` were not run.
 
 ## What is left
 
-- **Any change to the holding voids the drafts.** A holding could instead check each new key against the calls that it has staged, and void only the drafts that have it.
-- **A call in two modes has none,** and nor has one of over 4,096 records.
-- **By reading, and not timed:** a huge call that must wait, or that lies among another large holding's keys, still looks at each key in one step. A standby counts a coarsening for itself.
-- **Keeping gaps** searches an inbox twice for each gap, and up to four times more if it leaves weaker keys. Sorted inboxes would cure that, at a cost to every insertion.
-- **Coarsenings in two modes** look up as many as 10,000 keys, at half a microsecond each. Only a lower bound in rule 6.5 would shorten them, and that refuses calls.
+- **A key in two modes of one call** costs its claims their drafts. The owner could drop the weaker key as it comes, but rule 11.3 counts it, and a fold of the weaker mode would then cover less.
+- **Keeping gaps** searches an inbox once for each gap, and again if it leaves weaker keys. Sorted inboxes would cure that, at a cost to every insertion. A huge call's sample of 32,768 keys is sorted twice, and a smaller one would keep other gaps.
+- **Coarsenings in two modes** look up as many as 10,000 keys, at the standby too. Only a lower bound in rule 6.5 would shorten them much, and that refuses calls.
+- **By reading, and not timed,** a huge call looks at each key again if its transaction coarsens meanwhile, or a range of it absorbs, or an earlier call with some of the keys is undone. So it does if memory is short, or if four more such calls are in its table.
+  Its grant also looks at each key that another open call of its transaction has, and at each that a rival has given back without ending.

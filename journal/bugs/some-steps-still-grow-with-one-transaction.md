@@ -49,4 +49,6 @@ between two of them, a branch that has not been taken back would still stand in 
 
 **Under [the adaptive budget](../adaptive-budget.md#the-steps-that-it-can-reach),** a transaction can reach the grant of up to 500,000 keys, which takes up to half a second if it upgrades them. A replacement over half of the keys is not made there. [Later figures](../bystanders-of-a-scattered-settlement.md#steps) are 6 to 8 ms for new keys, and 0.2 to 0.3 s for upgrades.
 
-**A huge call is now [drafted frame by frame](../drafts-of-a-huge-call.md),** so its grant is short unless its holding changes meanwhile. `TestTheGrantOfAHugeCallIsAShortStep` therefore grants another call before the last frame.
+**A huge call is now [drafted frame by frame](../drafts-of-a-huge-call.md),** and its steps take under 5 ms. What the paragraphs above say of its grant holds only where it has lost its drafts, which [that entry lists](../drafts-of-a-huge-call.md#what-is-left).
+The likeliest case is a `LockAll` that names hundreds of thousands of keys in two modes each, at 0.2 to 0.35 s. `TestTheGrantOfAHugeCallIsAShortStep` now makes such a call. Its earlier one passes, as a row of `TestLargeCallIsGrantedWithoutALookAtEachKey`.
+Under the adaptive budget, a coarsening that keeps gaps takes 4 to 9 ms, or 30 for a huge call, and one that absorbs 9,000 of many weaker keys 4 to 6. `BenchmarkSteps` in `internal/core/owner` times them all.
