@@ -2,7 +2,7 @@
 
 - **Problem.** On separate machines, `ledger` [held 60,000 payments a second](one-connection-for-all-owners.md#what-stands-in-the-way). Above that, or after the kill of an owner, a passing stall became an overload that did not end.
 - **Options.** Inflate thin grants later, or only by need; more of them; relays that stand ready at an heir, or only the right ones; retries that cost an overloaded cluster less.
-- **Choice.** 32,767 thin grants for 0.4 s. An heir takes the other owners' relays.
+- **Choice.** 32,767 thin grants for 0.4 s. An heir takes the other owners' relays. A refused call's retry sends no ping, and a `LockAll` tries an overloaded owner first.
 - **Deciding number.** An owner whose locks are held for 150 ms spends 0.7 to 1.1 µs on a transaction, and spent 5.
 - **Status.** It stands. The runs on separate machines that judge it are not in yet.
 
@@ -79,3 +79,19 @@ Set A had 15 four-core nodes, as drawn but for one. Set B had six of those and 1
 
 The overloaded owners' profiles now showed thin grants. They also showed the next cause. Seven in ten of one owner's thin grants ended with an `UNDO`, and the heir spent 7% on pings.
 Two-core relays carry no more for each core, and have only four places for trunks, which four owners fill.
+
+## Retries that outlast an overload
+
+The simulator shows both. Four owners can each carry 2,500 payments a second, 40 clients offer 1,800, and one owner has a third of its speed for 2 s. These are the payments that are done in the eighth second after that.
+A run that has recovered shows 1,805, and had worked off its pile in 3 s.
+
+| the slow owner is that of | as it was | no ping before a retry | that, and the overloaded owner first |
+| --- | --- | --- | --- |
+| the first of four calls | 112 | 1,805 | 1,805 |
+| the third | 594 | 1,805 | 1,805 |
+| a part of a `LockAll` | 220 | 1,404 | 1,806 |
+
+[The bug's file](bugs/retries-jammed-an-overloaded-owner.md) has the causes. To try the overloaded owner first gained nothing while the pings remained.
+
+- *A wrong model:* our first scene retried without `WithRetryOf`, and so sent no pings. There the order of the parts seemed to be the whole cure.
+- *What lost:* to keep the ping for a transaction that had locked something. The second row was then 1,323, with thirteen times as many refusals.

@@ -423,6 +423,7 @@ These are fixed.
 |  | [A relay's silence outlasted a short lease](a-relays-silence-outlasted-a-short-lease.md) |
 |  | [A silent standby kept transactions that were not mirrored in the lobby](a-silent-standby-filled-its-shards-window.md) |
 |  | [`Prepare` succeeded though its standby had no room for the locks](a-full-standby-confirmed-a-prepare.md) |
+|  | [The retries of `Run` jammed an owner that had been overloaded](retries-jammed-an-overloaded-owner.md) |
 |  | [`Run` failed if an overload refused the wait after a yield](an-overload-ended-runs-wait-after-a-yield.md) |
 |  | [A stall of etcd that begins during a move aborts that shard's holders](a-stall-of-etcd-during-a-move-aborts-its-holders.md) |
 |  | [Cycles among large `LockAll`s stood for seconds](cycles-among-large-lockalls-stood-for-seconds.md) |

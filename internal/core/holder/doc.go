@@ -28,6 +28,7 @@
 //     are not released. If they are lost, or the client's own lease ends first, it is aborted. A lost part of an open call is asked for again.
 //  4. A call tries all its parts at once. After a refusal it gives back those that come later in one fixed order, awaits the answers,
 //     waits for the refused part, and tries the rest again. A part that would coarsen goes last.
+//     The first call of a transaction tries an overloaded owner before the others, if it must stand in line there.
 //  5. A waiting call gives back its other parts when its owner tells it to step aside, when they are recalled, or when a shard is away.
 //     After [wire.LongAfter], or under a longer lease at once, it leaves a shadow at each part that it neither holds nor awaits.
 //     A refused TRY can stay as one: see [wire.Request.LeavesShadow].
