@@ -147,6 +147,7 @@ These entries were written for the present core.
 | [one-sign-of-a-surge](one-sign-of-a-surge.md) | one sign of a surge in place of three: it lost, since stalls ended later |
 | [the-size-of-the-core](the-size-of-the-core.md) | one list, one heap and one interval tree; what had to stay, and why the core is over its limit |
 | [checking-overload](checking-overload.md) | loads that stayed broken after their cause: a narrow window, long pauses for a few callers, and a pool of workers |
+| [loads-that-outlast-their-cause](loads-that-outlast-their-cause.md) | a second search for such loads: shared transactions get admission, and two cases stay open; `rough-night` under noise |
 | [the-lobby](the-lobby.md) | a client works on about 1,000 calls, and a pile waits outside them |
 | [a-full-process](a-full-process.md) | refused callers let admitted ones pass, and a stall's pile is trimmed |
 | [a-room-without-timers](a-room-without-timers.md) | the bound on pending calls follows two counts, and no clock |

@@ -13,6 +13,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 | --- | --- |
 |  | [A large call to a stalled owner holds up its client's links to other owners](a-large-call-to-a-stalled-owner-holds-up-its-clients-other-links.md)
 |  | [Some sick nodes keep their shards, and some healthy ones lose them](some-sick-nodes-are-misjudged.md) |
+|  | [The return of tens of thousands of waiters gets bystanders refused](the-return-of-many-waiters-refuses-bystanders.md) |
+|  | [Small clients keep seconds of work after a surge](small-clients-keep-a-long-pile.md) |
 |  | [A call yields for its own part](a-call-yields-for-its-own-part.md) |
 |  | [Many silent cuts in a row outlast a lease in the libraries](many-silent-cuts-in-a-row-outlast-a-lease.md) |
 |  | [The ledger starves PgBouncer in the simple protocol](the-ledger-starves-pgbouncer-in-the-simple-protocol.md) |
@@ -103,6 +105,7 @@ These are fixed.
 | --- | --- |
 |  | [An increment left its stamp in the wrong partition, on a connection that had known a plain table](a-stale-layout-left-a-stamp-behind.md) |
 |  | [Ranges of a sharded table can fill every node](ranges-of-a-sharded-table-can-fill-every-node.md) |
+|  | [A surge of shared transactions never ended](a-surge-of-shared-transactions-never-ended.md) |
 |  | [Many TLS clients in a process that lacked CPU redialled without end](tls-clients-that-lack-cpu-redial-without-end.md) |
 |  | [A flash sale stopped the whole ledger](a-flash-sale-stopped-everyone.md) |
 |  | [Attaches that were repeated overtook one another for ever](attaches-overtook-one-another-for-ever.md) |
