@@ -24,7 +24,7 @@ Nodes and generator shared four cores. To imitate stolen cores, each process was
 
 The bold failures are all rule 11.8's refusals. The noise had taken the capacity down to about the load, so the pile of the failover could not be worked off. In the last two rows some were refused before the fault.
 b8a2a260 has room for 110,000, and refuses nobody in so short a run. But in the first run at 40,000 it completed 16,000 a second after the fault, and ended with 97,000 open. The later code completed 29,000 a second.
-So a failover refuses nobody only while there is CPU to spare, as [the known issue](bugs/a-silent-loss-at-full-load-slows-bystanders.md) says. The first failure's own output was not kept, so this is its likely cause, and not a proven one.
+So a failover refuses nobody only while there is CPU to spare, as [the known issue](bugs/a-silent-loss-at-full-load-slows-bystanders.md) says. The first failure's own output was not at hand, so this is its likely cause, and not a proven one.
 
 A plain `night` had shown a p99 of 82 ms on that host, against b8a2a260's 14. Under equal noise (14%, for 10 ms) that did not repeat:
 
@@ -93,7 +93,7 @@ These have a deadline of 1 s and two retries. Two clients offer 7,000 a second, 
 | --- | --- | --- | --- | --- |
 | no bound | 23, 29 | over 10, twice | not run | |
 | a window of 128, first come first served | 140 | 0.5 | 47 | over 8 |
-| **admission's window and lobby** | 225, 95, 131 | 0.5, 1, 1 | 123 | 4.5 |
+| **admission's window and lobby** | 228, 95, 131 | 0.5, 1, 1 | 123 | 4.5 |
 
 The machine's speed varied by a factor of two between those runs. The fixed window is what [the API's guide](../docs/api.md#the-stream) advises for a stream, but a hundred such windows are a pile themselves.
 Its line also let in the oldest, who had no time left. Now a start that has queued for 50 ms narrows the window, as a conflict does for other calls, and a lobby whose oldest has used a quarter of its patience lets in the newest.
