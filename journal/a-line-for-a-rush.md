@@ -50,6 +50,8 @@ Only a call for up to 64 keys of one table and shard stands in the line. A `Lock
 - *That a `PING` is needed whenever no reply is due.* Any reply ends that state, so each `PING` brought more, up to 80,000 a second. The orders' p99 was 40 to 300 ms. There is now at most one for a round trip.
 - *That every call without a fresh blocker could be sent after all.* Under deadlines of 30 ms a late answer then brought more such calls, and the orders' p99 was 61 ms.
 - *That the key's pace is enough for the pause.* At a key that had stopped, 100 callers then paused for 0.8 s. A link now lets one return each millisecond in any case.
+- *That any call for a rushed key would have to wait.* A second, model-run reading found two that need not. Beside `NoKeyUpdate` buyers with deadlines of 30 ms, 925 of 1,500 `KeyShare` calls timed out in the line, and 7 did without it.
+  And an item's holder that asked for it again stood behind its own waiters, so the item sold a fifth slower. The line now takes only the modes that have timed out, and no call of a transaction that may hold a rushed key in that shard. `TestARushHoldsUpNoCallThatNeedNotWait` failed before.
 
 ## What is left
 

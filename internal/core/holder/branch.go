@@ -26,10 +26,11 @@ type branch struct {
 	unreachedAt clock.Time // when the other shards were last told that its own is
 	told        progress
 
-	out, unsent  list.List[request] // each oldest first
-	failedRanges int                // the UNDOs among those that take a range back, which answers can show until then
-	dated        clock.Time         // what places it in a backlog
-	inLine       list.Place[branch] // for credit, or in one of its route's lines
+	out, unsent   list.List[request] // each oldest first
+	failedRanges  int                // the UNDOs among those that take a range back, which answers can show until then
+	mayHoldRushed bool               // so its calls stay out of the line for a rush
+	dated         clock.Time         // what places it in a backlog
+	inLine        list.Place[branch] // for credit, or in one of its route's lines
 }
 
 // The states of a branch. A fresh one is simply forgotten, and any other at the answer to its RELEASE.

@@ -22,7 +22,7 @@ func (h *Holder) notePause(br *branch, reply *wire.Reply) {
 	if endedAWait := reply.WaitedNs > 0; endedAWait {
 		br.txn.retryAt = h.now.Add(min(time.Duration(reply.PauseNs), wire.LongestPause))
 		if b := blockerOf(reply.Blocker); b != nil && br.route.link != nil {
-			br.route.link.rush.noteTimeout(b, h.now)
+			br.route.link.rush.noteTimeout(b, b.Holder.Client == h.id, h.now)
 		}
 	}
 	if reply.PauseNs > 0 {

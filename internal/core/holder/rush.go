@@ -17,6 +17,8 @@ import (
 // Once a call has timed out at a key, further impatient calls for that key get a line of their own. One of them leaves for each that
 // is granted, so the key never stands idle, and one more in each round trip. A prompt owner thus gets them all at once, and one that
 // is behind gets fewer. The rest time out here, at no cost to the owner. journal/a-line-for-a-rush.md has the figures.
+//
+// A call that may have no need to wait stays out of that line: one in a mode that has not timed out, and one of the key's own holder.
 const (
 	// No owner sees the edges of a call in that line. So it is only for calls whose own timeout ends any cycle in time.
 	mostImpatient = creditPatience
@@ -49,15 +51,17 @@ type rush struct {
 
 type rushedKey struct {
 	since, until clock.Time
+	modes        uint8      // a bit for the Index of each in which a call has timed out
 	grants       int64      // to calls from the line
 	retryAt      clock.Time // of the last that has timed out there
 	blocker      *Blocker   // of the last that has timed out at the owner
+	isOwnBlocker bool       // it is a transaction of this client
 	blockedAt    clock.Time
 	isAsked      bool // a call has since left the line to be withdrawn: see leaveRush
 }
 
 // noteTimeout takes in the obstacle of a wait that has been withdrawn.
-func (r *rush) noteTimeout(b *Blocker, now clock.Time) {
+func (r *rush) noteTimeout(b *Blocker, isOwn bool, now clock.Time) {
 	if r.keys == nil || now >= r.until || len(r.keys) >= mostRushedKeys {
 		r.keys = map[tableKey]*rushedKey{}
 	}
@@ -67,7 +71,10 @@ func (r *rush) noteTimeout(b *Blocker, now clock.Time) {
 		k = &rushedKey{since: now}
 		r.keys[id] = k
 	}
-	k.blocker, k.blockedAt, k.isAsked = b, now, false
+	k.blocker, k.isOwnBlocker, k.blockedAt, k.isAsked = b, isOwn, now, false
+	if b.Mode.Valid() {
+		k.modes |= 1 << b.Mode.Index()
+	}
 	r.prolong(k, now)
 }
 
@@ -107,10 +114,10 @@ func (r *rush) giveUp(c *Call, k *rushedKey, now clock.Time) {
 }
 
 // takes reports whether all that br has to send is an impatient call for a rushed key, of which its owner has never heard.
-// It then sets request.rushed.
+// It then sets request.rushed. The client knows no keys that br holds, so it notes each other call for a rushed key.
 func (r *rush) takes(br *branch, now clock.Time) bool {
 	q := br.unsent.First()
-	if now >= r.until || br.unsent.Len() > 1 || q.part == nil || q.manner != wire.Manner_WAIT || br.txn.prepared != nil {
+	if now >= r.until || br.unsent.Len() > 1 || q.part == nil || q.manner != wire.Manner_WAIT || br.txn.prepared != nil || br.mayHoldRushed {
 		return false
 	}
 	c, p := q.call, q.part
@@ -121,10 +128,15 @@ func (r *rush) takes(br *branch, now clock.Time) bool {
 	}
 	r.unpacked, _ = keyspace.Unpack(r.unpacked[:0], p.frames[0].packed) // this client has packed them
 	for _, key := range r.unpacked {
-		if k := r.keys[tableKey{p.ask.table, key}]; k != nil && now < k.until {
-			q.rushed = k
-			return true
+		k := r.keys[tableKey{p.ask.table, key}]
+		if k == nil || now >= k.until {
+			continue
 		}
+		isInTheWay := k.isOwnBlocker && k.blocker.Holder.Seq == br.txn.Seq
+		if br.mayHoldRushed = isInTheWay || k.modes>>p.frames[0].mode.Index()&1 == 0; !br.mayHoldRushed {
+			q.rushed = k
+		}
+		return !br.mayHoldRushed
 	}
 	return false
 }

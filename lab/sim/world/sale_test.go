@@ -4,6 +4,7 @@ package world
 
 import (
 	"errors"
+	"reflect"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ type sale struct {
 	lastSale              map[keyspace.Key]time.Duration // by item
 	sold                  map[keyspace.Key]int
 	timeouts, unexplained int // the second had no blocker
+	lostAfterGrant        int // timeouts of a call that only repeats the step before it
 	opened, longestPause  time.Duration
 }
 
@@ -119,6 +121,13 @@ func (s *sale) takeSteps(t *txn, left steps, deadline time.Duration, then func(e
 			then(err)
 		case len(left) == 1:
 			s.After(commitTakes, func() { then(nil) })
+		case reflect.DeepEqual(left[0], left[1]):
+			s.takeSteps(t, left[1:], deadline, func(err error) {
+				if errors.Is(err, holder.ErrWithdrawn) {
+					s.lostAfterGrant++
+				}
+				then(err)
+			})
 		default:
 			s.takeSteps(t, left[1:], deadline, then)
 		}
@@ -227,6 +236,39 @@ func TestCallsThatAreRepeatedInOneTransactionSpareOtherOrders(t *testing.T) {
 	s, orders, calm := runSale(saleShape{items: 6, patience: 40 * time.Millisecond, buyer: itemLast, repeats: true})
 	if p99 := orders.quantile(0.99); p99 > 3*calm || s.total() < s.items*buyersPerItem {
 		t.Errorf("the orders' p99 was %v, and is %v; %d buyers have finished", calm, p99, s.total())
+	}
+}
+
+// The buyers' calls wait in their clients. Neither a call in another mode, nor one of the item's holder, has any reason to.
+func TestARushHoldsUpNoCallThatNeedNotWait(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	const patience, checks = 30 * time.Millisecond, 1000
+	twice := func(shop, rows, item holder.Request) steps {
+		item.Mode = keyspace.NoKeyUpdate
+		return steps{{shop}, {rows}, {item}, {item}}
+	}
+	s := newSale(saleShape{items: 6, patience: patience, buyer: twice})
+	for _, n := range s.Nodes {
+		n.Cost = 6 * time.Microsecond
+	}
+	for range s.items * buyersPerItem {
+		s.After(s.Between(0, time.Second), s.buy)
+	}
+	failed := 0
+	check := holder.Request{Table: stockTable, Mode: keyspace.KeyShare, Keys: []keyspace.Key{keyspace.Int(-1)}}
+	for range checks {
+		s.After(s.Between(0, 2*time.Second), func() {
+			x := s.begin(s.anyClient())
+			s.takeSteps(x, steps{{s.shop(1)}, {check}}, 0, func(err error) {
+				if x.release(); err != nil {
+					failed++
+				}
+			})
+		})
+	}
+	if s.run(2500 * time.Millisecond); failed > checks/100 || s.lostAfterGrant > 0 {
+		t.Errorf("%d of %d checks of a foreign key have timed out, and %d calls of an item's holder", failed, checks, s.lostAfterGrant)
 	}
 }
 
