@@ -4,7 +4,7 @@
 - **Options.** For each rule: restore it, or judge its argument. All of this is model-run, by a model that wrote none of the code that it read.
 - **Choice.** Rule 9.6 is restored for every program of b8a2a260. Rule 12.7 gives way. One lead was a wrong answer of pgfence, and is fixed.
 - **Deciding number.** Without the 0.3 s of rule 12.7, a client that is 60 ms from a new owner gets a false `ErrUnavailable`. With them, the longest of 32 cycles behind a client that was cut off still lasted 1.5 s.
-- **Status.** It stands.
+- **Status.** It stands. A second model has read the arguments that are new here, and the change for rule 9.6, and accepts them. Those are the arguments for rules 6.5, 9.6 and 9.9, and for a late `Prepare`.
 
 *The code of what lost.* No design lost here.
 
@@ -86,6 +86,22 @@ In 48 runs the sum reached 71, and 66 at b8a2a260. At one key the most were 50 a
 No cause was found in the client. A count adds the keys that shards hold, those that open calls name, and those whose `UNDO` is unanswered. The first two are distinct keys, so at most seven.
 Only the third can count a key twice. But if that is what passes the limit, the count is repeated or waits for those `UNDO`s.
 The public API also says `RESOURCE_EXHAUSTED` when a caller's share of memory is full, and the traffic records that as `ErrLimit`. That is the likeliest cause. A history now keeps the texts of `ErrLimit` and `ErrInvalid`.
+
+## What came after c0e6f9a6
+
+This covers main up to 30ec3d8b, by reading unless it says otherwise.
+
+| change | verdict |
+| --- | --- |
+| [the line for a rush](a-line-for-a-rush.md) | **Two faults, reproduced and fixed** in 30ec3d8b: it held up calls in other modes, and the key's own holder. It had also changed rules 4.10 and 5.4 without saying so, and they now do. Its argument holds: a call there ends within 1 s, and waits only while its owner is behind. 2,500 seeds reach every statement of `rush.go`. A holder is still missed if it got its key before the rush, and is not the last known blocker. |
+| drafts of a large call | No fault found. Four bugs were planted in its notes of rivals, and the naive model caught each. |
+| a warning of silence to the standby (rules 17.2, 17.9 and 26.4) | Accepted. No lock goes while it is trusted, and a client that renews at the standby loses nothing. Its cost was wider than first argued, and the rules say so. We suspected that a warning outlives a released branch. A scene showed that it does not: the release sends a head first. |
+| rule 12.7 for a transaction that may yield | Accepted. The refusal is true, the locks stay, and `Run` retries either error. |
+| the oracle's `isEndingForSilence` | Accepted. It still requires all that rule 12.6 does. |
+| thin grants for 0.4 s | No fault found. A grant that anybody meets is inflated with its true age, so rule 22.2 holds, and none outlasts the shortest lease. |
+| an image read outside the mutex | No fault found. Only the one goroutine of `Work` reads a listed image, and a shared group is copied before it changes. |
+| a first call that tries an overloaded owner first | No fault found. It costs a second round trip, but only where calls already wait for credit. |
+| the line of shared transactions, relays for an heir, and a settlement's own links | No fault found. |
 
 ## Two disks on one machine
 
