@@ -81,6 +81,7 @@ These entries were written for the present core.
 | [adaptive-budget](adaptive-budget.md) | a budget can be large, and fall where coarsening is free or needed |
 | [ranges-on-sharded-tables](ranges-on-sharded-tables.md) | a range is in every shard and counts in one; eight owners carry twice what one does |
 | [bystanders-of-a-scattered-settlement](bystanders-of-a-scattered-settlement.md) | the upkeep of packed keys makes little garbage, and gives way |
+| [a-settlement-keeps-out-of-the-way](a-settlement-keeps-out-of-the-way.md) | a settlement has links of its own and keeps its standby, and nobody sleeps on the mutex beside a rebuild |
 | [drafts-of-a-huge-call](drafts-of-a-huge-call.md) | a call's frames do its grant's work, and only touched keys are redone; every step at 8M keys, and the few over 5 ms |
 | [packed-holdings](packed-holdings.md) | a large holding is packed into sorted leaves, and each key keeps its call |
 | [records](records.md) | records name their call; a segmented hash table, runs and logs |

@@ -4,7 +4,7 @@
 - **Options.** Less garbage, or rarer collections. A rebuild that yields its core, or moves to another. Packing in the grant, on the working thread, or in the poller's idle time. Smaller frames.
 - **Choice.** Less garbage and rarer collections, a rebuild that yields, and packing in idle time.
 - **Deciding number.** Nodes collected 23 times a second, and without those moments the p99 was 3.0 ms in place of 4.3. Now they collect twice a second.
-- **Status.** It stands. The p99 is 1.2 to 1.7 times the calm one with integers. **With longer keys the goal is [still missed](#rebuilds-that-fell-behind):** 1.8 to 2.2 times with 16 bytes, and 1.8 to 3.3 with 36. Those runs had 626b1ee1.
+- **Status.** It stands. The p99 is 1.2 to 1.7 times the calm one with integers. **With longer keys the goal is [still missed](#rebuilds-that-fell-behind):** 1.8 to 2.2 times with 16 bytes, and 1.8 to 3.3 with 36. Those runs had 626b1ee1. [Later work](a-settlement-keeps-out-of-the-way.md) has newer figures.
 
 *The code of what lost.* [One patch](figures/long-events-beside-a-settlement.patch) has the recorder of events, the reader of the scheduler's trace, and the variants behind environment variables. It is for an earlier form of 1273026c.
 [Another](figures/a-spinner-that-moves.patch) has a spinner that leaves a shared core. All checks were model-run.
