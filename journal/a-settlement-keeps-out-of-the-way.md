@@ -3,8 +3,8 @@
 - **Problem.** Beside a scattered settlement of 8M long keys, [bystanders' p99 was up to 3.3 times the calm one](bystanders-of-a-scattered-settlement.md#rebuilds-that-fell-behind), and a first copy took up to 3.4 s. The goals are twice, no second over 10 ms, and 2 s.
 - **Options.** Twenty variants of who waits for whom, in the client, the poller and the working thread. They are in the table below.
 - **Choice.** Short transactions keep off a settlement's links. A large shard keeps its standby. Nobody sleeps on the mutex beside a rebuild. Rebuilds take no rest, and an image is unpacked outside the mutex.
-- **Deciding number.** DECIDING
-- **Status.** STATUS
+- **Deciding number.** No variant gains much over a tenth. A first copy of 8M keys takes 1.3 to 2.4 s, against 2.8 to 4.6 on the same busy cores.
+- **Status.** It stands. **The goal for bystanders is missed.** The ratio is met with integers and with 16 bytes, and is 2.2 with 36. Three runs of five had a second over 10 ms.
 
 *The code of what lost.* [One patch](figures/variants-by-the-clock.patch) has all variants and the analysis, for an earlier form of 3357f1c6. All checks were model-run.
 
@@ -51,14 +51,28 @@ The rests are no clear loss for the p99. They go for the sake of the first copy,
 
 These are runs of `rowlock bench scattered --scatter KIND` on 32 cores of AMD EPYC, each with its own calm figure, in ms.
 
-FULL
+| keys | p99 | calm | ratio | the worst second's p99 |
+| --- | --- | --- | --- | --- |
+| integers | 1.50 | 0.93 | 1.6 | 8.1 |
+| 16 bytes | 1.70, 1.50 | 1.00, 0.83 | 1.7, 1.8 | 14.1, 6.4 |
+| 36 bytes | 2.45, 2.13 | 1.09, 0.96 | 2.3, 2.2 | 29.3, 14.7 |
+
+The host stole under 0.02 cores. The code before was not run at full size on this host.
+**Why single seconds are so bad is not known.** The earlier runs had none over 8.1 ms, so it may be these changes' doing. Six runs of 20 s with the variants had none over 5.4 ms on a quiet host, and two of 30 s at a lower rate had none that stood out.
 
 ## A first copy
 
 To unpack an image's keys was most of the owner's work, and it rested half of the time so that others could have the mutex. Now that needs no mutex, and so no rest.
 These are alternating runs of `BenchmarkFirstCopy` on five cores of a busy machine, in seconds from the standby's death until the next is named. To notice the death takes 0.3 s of that.
 
-COPY
+| keys | before | now | rows a second before, and now, in millions |
+| --- | --- | --- | --- |
+| integers | 3.0, 3.1, 2.9 | 1.3, 1.5, 2.3 | 0.85 to 1.17, and 1.17 to 1.54 |
+| 16 bytes | 2.8, 2.9, 3.4 | 1.4, 1.4, 1.3 | 0.65 to 0.93, and 1.01 to 1.17 |
+| 36 bytes | 3.8, 4.6, 4.5 | 2.3, 2.4, 1.7 | 0.62 to 0.70, and 0.71 to 0.93 |
+
+So three of nine are over 2 s. A few minutes earlier, six runs of each kind with the new code took 0.8 to 1.8 s.
+Half of those were meant to be of the old code, but the benchmark builds its nodes from the working tree, and not from its own binary's.
 
 ## What is left
 
