@@ -49,7 +49,6 @@ func rivalOfTheDatabase(r *rand.Rand) {
 }
 
 func (w *world) startDatabase(done *sync.WaitGroup) {
-	me = ClientSpec{Proc: len(w.procs), Seed: *seed, Lease: 1500 * ms}
 	for _, h := range w.nodes {
 		me.Seeds = append(me.Seeds, h.ip+":7400")
 	}

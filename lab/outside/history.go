@@ -55,24 +55,27 @@ func conflict(a, b int) bool { return conflicts[a][b] == 'x' }
 
 // The tables. Whole table N lives in shard N % shards, and sharded+N stands for rowlock.Sharded(N).
 const (
-	dayTables    = 0    // 16: short transactions with Zipf keys, and the settlements
-	fuzzTables   = 20   // 8: small budgets and few keys, shared by everyone
-	zoneTables   = 30   // 8: small budgets, and keys that one worker has to itself
-	sitTables    = 48   // 16: a long holder and its rivals in each shard
-	ringTables   = 64   // 16: planted cycles and other plays
-	queueTables  = 80   // 16: starvation and passing
-	budgetTables = 96   // 4: their budgets keep changing
-	swingTables  = 100  // 2: random calls, under small budgets and policies that keep changing
-	twinTables   = 104  // 4: calls that name a key twice, among many readers
-	crowdTables  = 108  // 4: hundreds of holders and waiters in each
-	pulseTables  = 112  // 16: free keys in each shard
-	ledgerTables = 2048 // 16: the rows of the database that recovers
-	wideTables   = 128  // and up: huge LockAlls
-	sharded      = 1 << 20
-	daySharded   = sharded + 1
-	fuzzSharded  = sharded + 2
-	zoneSharded  = sharded + 3
-	freeSharded  = sharded + 4
+	dayTables       = 0    // 16: short transactions with Zipf keys, and the settlements
+	fuzzTables      = 20   // 8: small budgets and few keys, shared by everyone
+	zoneTables      = 30   // 8: small budgets, and keys that one worker has to itself
+	sitTables       = 48   // 16: a long holder and its rivals in each shard
+	ringTables      = 64   // 16: planted cycles and other plays
+	queueTables     = 80   // 16: starvation and passing
+	budgetTables    = 96   // 4: their budgets keep changing
+	swingTables     = 100  // 2: random calls, under small budgets and policies that keep changing
+	twinTables      = 104  // 4: calls that name a key twice, among many readers
+	crowdTables     = 108  // 4: hundreds of holders and waiters in each
+	pulseTables     = 112  // 16: free keys in each shard
+	ledgerTables    = 2048 // 16: the rows of the database that recovers
+	busyTables      = 2064 // 2: a key that most ask for in the sharing modes
+	adaptiveTables  = 2080 // 4: scattered settlements
+	wideTables      = 128  // and up: huge LockAlls
+	sharded         = 1 << 20
+	daySharded      = sharded + 1
+	fuzzSharded     = sharded + 2
+	zoneSharded     = sharded + 3
+	freeSharded     = sharded + 4
+	adaptiveSharded = sharded + 6
 )
 
 var shards = 16 // of the scenario at hand
@@ -82,7 +85,8 @@ type setting struct {
 	keepGaps      bool
 }
 
-// settingOf is what the scenario sets before the clients start.
+// settingOf is what the scenario sets before the clients start, for each of setTables.
+// The other tables have the cluster's default, whichever that is. No transaction has 10,000 keys in one of them.
 func settingOf(table int) setting {
 	small := [8]setting{{2, 2, false}, {4, 4, false}, {4, 9, false}, {8, 8, true}, {1, 3, false}, {6, 10, true}, {5, 5, false}, {6, 6, true}}
 	switch {
@@ -171,9 +175,10 @@ type Span struct {
 
 type Grant struct {
 	Fence   int64
-	Fences  []int64 // on a sharded table, one for each key asked or taken
+	Fences  []int64 // on a sharded table, one for each key asked or taken, or for each key of a short range
 	Ranges  []Span
 	Entries int
+	Budget  int
 	Waited  int64
 
 	Truncated bool
@@ -199,10 +204,12 @@ type Blocked struct {
 }
 
 type Ask struct {
-	Op       string // lock, try, all, range, table, avail, savepoint, rollback, unlock, validate, release
-	Reqs     []Req
-	N        int   // LockAvailable's limit, or the number of the call that made the savepoint
-	Patience int64 // its timeout; 0 for none
+	Op            string // lock, try, all, range, table, avail, savepoint, rollback, unlock, validate, release
+	Reqs          []Req
+	N             int   // LockAvailable's limit, or the number of the call that made the savepoint
+	Patience      int64 // its timeout; 0 for none
+	ByLockTimeout bool  // SetLockTimeout gives that timeout, and not the context
+	Later         bool  // a release by ReleaseLater
 }
 
 type Start struct {
@@ -216,6 +223,8 @@ type Start struct {
 	Durable          bool
 	Name             string // under which it is to be prepared, or was attached
 	Attached         bool
+	Shared           bool   // it is the creator or a worker of a shared transaction
+	Of               string // the settlement that a sweep looks at
 }
 
 type Note struct {

@@ -33,6 +33,11 @@ func queues() {
 		{"reader-among-increments",
 			func(r *rand.Rand) Ask { return Ask{Op: "lock", Reqs: []Req{{Mode: INC, Keys: keys(0, 1)}}} },
 			func(r *rand.Rand) Ask { return Ask{Op: "lock", Reqs: []Req{{Mode: pick(r, S, X), Keys: keys(0, 1)}}} }},
+		{"writer-among-phases",
+			func(r *rand.Rand) Ask {
+				return Ask{Op: "lock", Reqs: []Req{{Mode: pick(r, INC, INC, INC, S, S, NKU), Keys: keys(0, 1)}}}
+			},
+			func(r *rand.Rand) Ask { return Ask{Op: "lock", Reqs: []Req{{Mode: pick(r, NKU, X), Keys: keys(0, 1)}}} }},
 		{"many-keys",
 			func(r *rand.Rand) Ask { return Ask{Op: "lock", Reqs: []Req{{Mode: X, Keys: keys(r.Int64N(10), 1)}}} },
 			func(r *rand.Rand) Ask { return Ask{Op: "lock", Reqs: []Req{{Mode: X, Keys: keys(0, 10)}}} }},

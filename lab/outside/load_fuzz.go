@@ -54,6 +54,9 @@ func (f *fuzzer) lockAsk(waits ...int64) Ask {
 			hi = lo + r.Int64N(4)
 		}
 		a.Op, q.Lo, q.Hi, q.Keys = "range", min(lo, hi), max(lo, hi), nil
+		if !me.HTTP && r.IntN(4) == 0 {
+			a.Op, a.Patience = "try", 5*sec
+		}
 	case p == 62 && f.whole && r.IntN(4) == 0:
 		a.Op, q.Keys = "table", nil
 		q.Lo, q.Hi = wholeRange(q.Table)
@@ -91,7 +94,9 @@ func (f *fuzzer) step(waits ...int64) {
 		}
 		calls.Wait()
 	default:
-		t.do(f.lockAsk(waits...))
+		a := f.lockAsk(waits...)
+		a.ByLockTimeout = !me.HTTP && a.Patience != 0 && r.IntN(4) == 0
+		t.do(a)
 	}
 }
 

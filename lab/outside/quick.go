@@ -99,7 +99,7 @@ var epochs = sync.OnceValue(func() []map[int64]epoch {
 func (t *Txn) mayHaveLostAnOwner(end int64) bool {
 	for shard, all := range epochs() {
 		isHere := func(q Req) bool { return q.Table >= sharded || q.Table%shards == shard }
-		uses := slices.ContainsFunc(t.calls, func(c *Call) bool { return slices.ContainsFunc(c.Reqs, isHere) })
+		uses := slices.ContainsFunc(t.callsOfAll(), func(c *Call) bool { return slices.ContainsFunc(c.Reqs, isHere) })
 		lasted := func(e epoch) bool { return e.firstGranted < t.began && e.lastAsked > end }
 		if (uses || t.Attached) && !slices.ContainsFunc(slices.Collect(maps.Values(all)), lasted) {
 			return true

@@ -29,6 +29,7 @@ func (w *world) issueCerts() {
 	if w.sc.etcd {
 		issue("node", "etcd", "--host", w.etcd.ip)
 	}
+	issue("client", "team") // the members of a shared transaction need one name
 	for _, h := range w.procs {
 		issue("client", h.name)
 	}
