@@ -76,6 +76,7 @@ const (
 	zoneSharded     = sharded + 3
 	freeSharded     = sharded + 4
 	adaptiveSharded = sharded + 6
+	spanSharded     = sharded + 7 // ranges and keys that keep meeting
 )
 
 var shards = 16 // of the scenario at hand

@@ -42,6 +42,10 @@ func scatter(r *rand.Rand) {
 		}
 	}
 	savepoint, size := 0, 8+r.IntN(pick(r, 20, 93))
+	cheats := cheat(2)
+	if cheats {
+		size = 8
+	}
 	for i := range size {
 		if i == size/2+3 {
 			savepoint = t.savepoint()
@@ -57,7 +61,7 @@ func scatter(r *rand.Rand) {
 		}
 	}
 	if len(batches) == size {
-		if cheat(2) {
+		if cheats {
 			t.b.do(t, 0, Ask{Op: "release"})
 			t.deaf = true
 		}
