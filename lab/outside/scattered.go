@@ -27,7 +27,7 @@ func scatter(r *rand.Rand) {
 		p := begin(Start{Kind: "sweep", Of: t.ID}, 1, nil)
 		p.do(Ask{Op: op, N: scatterBatch, Reqs: []Req{q}, Patience: 5 * sec})
 		p.end()
-		sleep(20 * ms)
+		sleep(20*ms + me.Rest)
 	}
 	next := 0
 	watch := func(d int64) {
@@ -42,7 +42,7 @@ func scatter(r *rand.Rand) {
 		}
 	}
 	savepoint, size := 0, 8+r.IntN(pick(r, 20, 93))
-	cheats := cheat(2)
+	pace, cheats := pick(r, 20*ms, 600*ms), cheat(2) // a slow one meets faults while it grows
 	if cheats {
 		size = 8
 	}
@@ -57,7 +57,7 @@ func scatter(r *rand.Rand) {
 			break
 		}
 		if batches = append(batches, q); i%4 == 0 {
-			sweep("avail", pick(r, batches...))
+			watch(r.Int64N(pace))
 		}
 	}
 	if len(batches) == size {
@@ -104,9 +104,10 @@ func checkScattered() {
 	}
 }
 
-// checkAdaptiveGrants judges rule 6.4: scattered keys stay exact while there is memory, and a run of integers becomes just that range.
+// checkAdaptiveGrants judges rule 6.4: scattered keys stay exact while there is memory, and a run of integers is coarsened as under a budget of 10,000.
 func checkAdaptiveGrants(t *Txn) {
-	keys := 0
+	exact := 0
+	var ranges []Span
 	for _, c := range t.calls {
 		if !c.locks() || rec.Scenario == "memory" {
 			continue
@@ -115,13 +116,14 @@ func checkAdaptiveGrants(t *Txn) {
 		if c.Err != "" {
 			return
 		}
-		keys += scatterBatch
 		q, g := c.Reqs[0], c.Grants[0]
-		if q.Step == 1 && q.Table < sharded && keys > 10000 {
-			verdict.judge(164, !slices.Equal(g.Ranges, []Span{{t.calls[0].Reqs[0].Lo, q.Hi, q.Mode}}) || g.Entries != 2, "a run did not become its range", c, t)
-		} else {
-			verdict.judge(164, g.Ranges != nil || g.Entries != keys || g.Budget != adaptiveBudget, "keys did not stay exact", "want ", keys, " entries, and got the budget ", g.Budget, " in ", c, t)
+		isRun := q.Step == 1 && q.Table < sharded
+		if exact += scatterBatch; isRun && exact > 10000 {
+			exact, ranges = 0, []Span{{t.calls[0].Reqs[0].Lo, q.Hi, q.Mode}}
 		}
+		want := exact + 2*len(ranges)
+		verdict.judge(164, !slices.Equal(g.Ranges, ranges) || g.Entries != want, "other entries than the rule gives", "want ", want, " and ", ranges, " in ", c, t)
+		verdict.judge(164, !isRun && g.Budget != adaptiveBudget, "another budget", g.Budget, " in ", c, t)
 	}
 }
 
