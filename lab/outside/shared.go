@@ -145,6 +145,13 @@ func (t *Txn) callsOfAll() (calls []*Call) {
 	return calls
 }
 
+func (t *Txn) claimsOfAll() (claims []*claim) {
+	for _, m := range t.members() {
+		claims = append(claims, m.claims...)
+	}
+	return claims
+}
+
 // modelShared lets each member vouch for the locks of all, and lets only the creator free them.
 func modelShared() {
 	teams, nodes := map[string][]*Txn{}, map[string]int{}
