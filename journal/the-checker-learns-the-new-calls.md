@@ -24,6 +24,6 @@ The new loads are part of the usual ones, so most scenarios have them. The settl
 
 ## Seen on full cores, and not traced to the end
 
-- **With TLS, 3 s of resets of everyone's connections let all leases lapse for up to 6.6 s,** and aborted 20 transactions. The nodes logged that they limited each other's handshakes. A node with under eight cores does one handshake at a time, and peers wait in the same turns as clients. Another run with TLS on the same cores held.
-- Two victims were on cycles through the granted part of a call that spans shards, during a drain and after a restore. Rule 2.4 allows that of a client that is 200 ms late, which the record cannot show.
+- **With TLS, 3 s of resets of everyone's connections let all leases lapse for up to 6.6 s,** and aborted 20 transactions. The nodes logged that they limited each other's handshakes. A node with under eight cores does one handshake at a time, and peers wait in the same turns as clients. The run with the planted fault also had TLS and resets, and aborted nobody for them.
+- Two victims failed P40. Their cycles seem to have run through the granted part of a call that spans shards, during a drain and after a restore. Rule 2.4 allows that of a client that is 200 ms late, which the record cannot show.
 - The client with a lease of 0.5 s lost it twice in `scattered` while a coordinator restarted, with no stall of 100 ms in any client. The one time that was read, two nodes were logging that they slowed their callers. [That has been seen before](bugs/sightings-that-have-no-cause.md).
