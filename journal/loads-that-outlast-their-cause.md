@@ -2,9 +2,9 @@
 
 - **Problem.** A stall or a surge must end with its cause, and those who [fixed the known cases](jams.md) had chosen the loads. Also, one `rough-night` of three had failed 13,461 transactions on a noisy host.
 - **Options.** For a surge of shared transactions, which never ended: no bound, as before; a fixed window of 128; or admission's own window and lobby.
-- **Choice.** Admission's window and lobby. Two other loads recover too slowly, and are known issues. `rough-night` is unchanged: it was an overload, which b8a2a260 bears worse.
+- **Choice.** Admission's window and lobby. Three other loads recover too slowly, and are known issues. `rough-night` is unchanged: it was an overload, which b8a2a260 bears worse.
 - **Deciding number.** Ten seconds after a surge, about 40% of the shared transactions committed. Now all do after 0.5 to 1 s.
-- **Status.** It stands. All runs are model-run, by a model that wrote none of the earlier fixes. The search took 50 minutes, and not the hour that was planned.
+- **Status.** It stands. All runs are model-run, by a model that wrote none of the earlier fixes. The search took an hour, from the first load to the last, with the fix and this entry made in between.
 
 *The code of what lost.* The fixed window is in 500cfdd6. [The program that made the loads](figures/hunt.patch) is a patch, and needs root and a network namespace of its own.
 
@@ -53,7 +53,11 @@ A load is *well* once nobody fails and the p99 of each half second is under 50 m
 | | the process of one in order is killed, with 37,000 waiting | **4.5**, of which 1.5 are its lease |
 | | one table is locked for 3, 5 and 10 s; all are, for 3 s; one of 32, for 12 s | 2, **2.5, 5.5 to 8**; **3.5**; 1.5 |
 | `Run`, 20,000 | one table is locked for 15 and 18 s | **4, 5** |
-| `Run` with retries | one table is locked, at 35,000 and at 45,000; two coordinators of three pause | 0.5, **4.5**; 2 |
+| `Run` with retries | one table is locked, at 35,000 and at 45,000; all tables are | 0.5, **4.5**; **3** |
+| | two coordinators of three pause, six runs; slow holders, five runs; a stall | 2 to **5.5**; 1.5 to **5.5**; **4.5** |
+| | hot keys that move; callers that deadlock; a settlement in order; slow holders under `Begin` on 30,000 keys | 1; 0.5; 0; **2.5** |
+| others, with retries | two coordinators pause: mirrored, five runs; shared | **3 to 6**; 0.5 |
+| | hot keys, in the stream and in sharded tables; slow prepared holders; resets of shared ones with TLS | 1.5, 0; 0.5; 0.5 |
 | `Begin`, 30,000 to 45,000 | one table is locked; slow holders; a stall on 30,000 keys | **2.5**; 1.5; 1.5 |
 | `LockAll`; `Validate` and `ReleaseLater`, 35,000 | slow holders; a surge with retries | 0.5; 0.5 |
 | the quick lease, 35,000 to 40,000 | 16 busy loops; a node pauses; it limps; a surge with retries | 0.5; 0; 0; 0.5 |
@@ -70,17 +74,18 @@ A load is *well* once nobody fails and the p99 of each half second is under 50 m
 | shared, 7,000, afterwards | a surge with retries; all tables are locked; a stall; a node pauses | 0.5 to 1; 1.5; 1; 0 |
 | shared, 4,000 to 5,000, 100 clients, afterwards | surges of 4 and 6 times, with retries | **3, 4.5** |
 | 200 to 400 clients, 12,000 to 18,000 | slow holders; a table is locked; a node pauses, limps or loses packets; resets; a stall | 0.5; 1; 0; 0.5; 1.5 to 2 |
-| | surges of 3 to 8 s; resets with TLS | 2 to **4.5**; **5, 7.5** |
+| | surges of 3 to 8 s; resets with TLS | 2 to **9**; **5, 7.5** |
 | 300 clients, 16,000 to 20,000, on full cores | a stall; resets | **over 6** |
 
-The bold figures have four causes.
+The bold figures have five causes.
 
 1. **Shared transactions had no admission.** See below.
-2. **[Tens of thousands of waiters return at once](bugs/the-return-of-many-waiters-refuses-bystanders.md),** and their clients refuse work on other tables. With retries at 45,000 a second, the generators' cores were full as well.
+2. **[Tens of thousands of waiters return at once](bugs/the-return-of-many-waiters-refuses-bystanders.md),** and their clients refuse work on other tables.
 3. **[Small or slow clients keep seconds of work](bugs/small-clients-keep-a-long-pile.md).** That fits the prepared transactions and the sharded ranges too, which were not traced apart.
-4. **Full cores,** in the last row, which is known.
+4. **[Short deadlines with retries prolong an outage](bugs/short-deadlines-with-retries-prolong-an-outage.md).** That is not traced.
+5. **Full cores,** in the last row, which is known.
 
-No load but the first and the last stayed broken for good. **Relays were not tested:** no owner asked for one on four cores. Nor was added delay, for which the kernel had no means.
+Only the first and the last stayed broken for as long as they were watched, and one run of the third with `WithBurst(100)`. **Relays were not tested:** no owner asked for one on four cores. Nor was added delay, for which the kernel had no means.
 
 ## Shared transactions
 

@@ -14,6 +14,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 |  | [A large call to a stalled owner holds up its client's links to other owners](a-large-call-to-a-stalled-owner-holds-up-its-clients-other-links.md)
 |  | [Some sick nodes keep their shards, and some healthy ones lose them](some-sick-nodes-are-misjudged.md) |
 |  | [The return of tens of thousands of waiters gets bystanders refused](the-return-of-many-waiters-refuses-bystanders.md) |
+|  | [Short deadlines with immediate retries prolong an outage](short-deadlines-with-retries-prolong-an-outage.md) |
 |  | [Small clients keep seconds of work after a surge](small-clients-keep-a-long-pile.md) |
 |  | [A call yields for its own part](a-call-yields-for-its-own-part.md) |
 |  | [Many silent cuts in a row outlast a lease in the libraries](many-silent-cuts-in-a-row-outlast-a-lease.md) |

@@ -10,6 +10,6 @@ Ids: none (found later). State: open.
 **Cause.** Each client has room for a burst of 10,000, and takes no pile of under 1,000 calls for a surge. That is a fraction of a second for a busy client, and 5 s of work for one that is served 200 a second.
 The pile is worked off at full speed, but only by what the ordinary load leaves.
 
-A threshold of 64 calls did not help, since among hundreds of clients a pile seldom grows in five periods in a row. A smaller `WithBurst` bounds the pile by rule 11.8, which was not timed.
+A threshold of 64 calls did not help, since among hundreds of clients a pile seldom grows in five periods in a row. Nor did `WithBurst(100)`: on a slower day 200 clients were then not well after 10 s, and without it after 9 s.
 
 **Test.** `TestASmallClientsPileIsGoneSoonAfterASurge` in `internal/core/admission/small_test.go`.
