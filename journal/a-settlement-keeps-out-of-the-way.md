@@ -4,7 +4,7 @@
 - **Options.** Twenty variants of who waits for whom, in the client, the poller and the working thread. They are in the table below.
 - **Choice.** Short transactions keep off a settlement's links. A large shard keeps its standby. Nobody sleeps on the mutex beside a rebuild. Rebuilds take no rest, and an image is unpacked outside the mutex.
 - **Deciding number.** No variant gains much over a tenth. A first copy of 8M keys takes 1.3 to 2.4 s, against 2.8 to 4.6 on the same busy cores.
-- **Status.** It stands. **The goal for bystanders is missed.** The ratio is met with integers and with 16 bytes, and is 2.2 with 36. Three runs of five had a second over 10 ms.
+- **Status.** It stands. **The goal for bystanders is missed.** The ratio is met with integers and with 16 bytes, and is 2.2 to 2.4 with 36. Three runs of nine had a second over 10 ms.
 
 *The code of what lost.* [One patch](figures/variants-by-the-clock.patch) has all variants and the analysis, for an earlier form of 3357f1c6. All checks were model-run.
 
@@ -53,12 +53,16 @@ These are runs of `rowlock bench scattered --scatter KIND` on 32 cores of AMD EP
 
 | keys | p99 | calm | ratio | the worst second's p99 |
 | --- | --- | --- | --- | --- |
-| integers | 1.50 | 0.93 | 1.6 | 8.1 |
-| 16 bytes | 1.70, 1.50 | 1.00, 0.83 | 1.7, 1.8 | 14.1, 6.4 |
-| 36 bytes | 2.45, 2.13 | 1.09, 0.96 | 2.3, 2.2 | 29.3, 14.7 |
+| integers | 1.50, 1.38, 1.31 | 0.93, 0.85, 0.74 | 1.6, 1.6, 1.8 | 8.1, 5.9, 7.0 |
+| 16 bytes | 1.70, 1.50, 1.53 | 1.00, 0.83, 0.89 | 1.7, 1.8, 1.7 | 14.1, 6.4, 7.1 |
+| 36 bytes | 2.45, 2.13, 2.37 | 1.09, 0.96, 0.99 | 2.3, 2.2, 2.4 | 29.3, 14.7, 8.5 |
 
 The host stole under 0.02 cores. The code before was not run at full size on this host.
-**Why single seconds are so bad is not known.** The earlier runs had none over 8.1 ms, so it may be these changes' doing. Six runs of 20 s with the variants had none over 5.4 ms on a quiet host, and two of 30 s at a lower rate had none that stood out.
+Four runs were made in a second sitting, and kept each second's p99. In all four the worst is the first, and no other is over 4.0 ms.
+**Which seconds were over 10 ms in the first sitting, and why, is not known.** The earlier runs had none over 8.1 ms, so it may be these changes' doing. Six runs of 20 s with the variants had none over 5.4 ms on a quiet host, and two of 30 s at a lower rate had none that stood out.
+
+In alternating runs on five cores of a busy machine, `uniform` did 131,000, 121,000 and 124,000 a second before, and now 126,000, 125,000 and 124,000.
+`night --no-day --duration 6s --rate 15000 --rows 1600000,600000` had a p99 of 0.96, 0.94 and 1.03 ms, and now 1.13, 0.99 and 0.98.
 
 ## A first copy
 
@@ -78,7 +82,7 @@ Half of those were meant to be of the old code, but the benchmark builds its nod
 
 - **The busiest poller's CPU.** On a slow host it works for 80% of the time with keys of 36 bytes, and on a quiet one for half of that. Of a whole core, the settlement's search for its own keys took 10%, packing 13%, and bystanders' searches among the packed keys 11%. Those are cache misses, under the shard's mutex. So a second thread only waits for the first.
 - **Collections.** The slowest 1% spend 10 to 17% of their time in one of the busiest node's, and as much in the generator's.
-- **The first 100 ms** have a p99 of 5 to 13 ms. Sixteen calls are packed into a tree of one group, and the poller does some 30 rebuilds. To allow larger inboxes there would fill their filters, and make each search a scan.
+- **The first second** is the worst, and its first 100 ms have a p99 of 5 to 13 ms. Sixteen calls are packed into a tree of one group, and the poller does some 30 rebuilds. To allow larger inboxes there would fill their filters, and make each search a scan.
 - A sharded table's settlement was not looked at.
 
 ## Wrong guesses
