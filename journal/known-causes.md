@@ -4,7 +4,7 @@
 - **Options.** Excuse the open cases in the oracle; list the failing seeds; match the words of a failure; recognise each cause by the run's facts.
 - **Choice.** Each open cause has a test on the facts, and explains only so much delay. The seed still fails, but its run goes on. [`causes.go`](../lab/sim/causes.go) has the tests.
 - **Deciding number.** Of 203,000 fresh seeds, 40 failed, and 2 of those for an unknown cause. Tracing such leftovers had found two ways to lose prepared locks.
-- **Status.** It stands. The goal was under 50 failures in a million and none of an unknown cause. There are about 200 and 10, so both are missed.
+- **Status.** It stands. The goal was under 50 failures in a million and none of an unknown cause. There are about 150 and 7, so both are missed.
 
 *The code of what lost.* The other options were only weighed. An excuse would make an open bug pass. A list of seeds is void after any change to the core. The words of a failure say where a cycle stands, and not why. All runs here were model-run.
 
@@ -40,8 +40,17 @@ Each row has other seeds than those on which the changes before it were made. Al
 | 5987ba80, with most transactions prepared | 100,000 from 3,100,000,000 | 0 | 0 | 0 |
 | 478beefb | 183,910 from 907,000,000 | 37 | 201 | 3 |
 | d16f9a84, before its last rebase | 202,987 from 908,000,000 | 40 | 197 | 2 |
+| c0e6f9a6 | 200,000 from 910,000,600 | 46 | 230 | 4 |
+| a draft with [the warning](warning-the-standby.md) | 61,481 from 911,000,000 | 11 | 179 | 1 |
+| 1198f5b8, before its last rebases | 67,271 from 912,000,000 | 2 | 30 | 0 |
+| 1198f5b8 | 71,057 from 913,000,000 | 16 | 225 | 0 |
+| 644ece5e | 68,057 from 914,000,000 | 11 | 162 | 2 |
+| 65977d75 | 67,262 from 915,000,000 | 12 | 178 | 0 |
 
-In the last row, 28 had a silent client and an outage, 5 a far client, 3 a long lease and 2 a held refusal. [The other two are open](bugs/seeds-that-still-fail.md#at-d16f9a84).
+The last four rows make 273,647 seeds and 41 failures, or 150 in a million. Of those, 26 had a silent client and an outage, 6 a far client, 4 clients that failed in turn, 2 a held refusal and 1 a long lease. [Two had no known cause](bugs/seeds-that-still-fail.md#from-c0e6f9a6-to-65977d75).
+The fall from about 210 is within what chance could give, and the row of 30 shows how much that is.
+
+At d16f9a84, 28 had a silent client and an outage, 5 a far client, 3 a long lease and 2 a held refusal. [The other two have since been fixed](bugs/seeds-that-still-fail.md#at-d16f9a84).
 Among the 10,092 seeds of the first row whose route takes 0.25 s or more, [the shadows](bugs/a-refused-try-hid-its-cycle.md) cut the late cycles from 25 to 12.
 
 The leftovers gave these fixes, the worst first:

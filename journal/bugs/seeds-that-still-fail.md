@@ -243,3 +243,17 @@ Of 202,987 seeds from 908,000,000, 40 failed, and these two for an unknown cause
 | 908185649 | **Not traced.** A cycle stood for over 2 s. The only fault was that a member's client, whose lease was 0.54 s, heard no replies. |
 
 Each of the last five sweeps found new causes, about one in 50,000 seeds, so more are likely.
+
+## From c0e6f9a6 to 65977d75
+
+[The sweeps](../known-causes.md#the-sweeps) had seven failures of an unknown cause. These are traced, with the two above. None lost a lock, passed a limit or gave a false answer.
+
+| seeds | cause |
+| --- | --- |
+| 908125968, 910089685, 911029285 | Fixed: [uncounted passes](some-passes-were-not-counted.md). |
+| 908185649 | Fixed: [a far client's deafness](a-far-clients-deafness-was-reported-late.md). |
+| 910107108 | Fixed: [a range did not step aside](a-range-behind-a-moving-queue-did-not-step-aside.md). |
+| 910164609 | Fixed: [an unreached call that might yield](an-unreached-call-that-might-yield-kept-its-cycle.md). |
+| 910099379 | The oracle's false alarm. A client heard of an abort under rule 12.6 while the branch's end still waited for a standby, which the oracle allowed only if etcd was away. A second model checked that change. |
+| 914038615, at 644ece5e | Open. It is [a far client](a-far-clients-cycle-needs-too-many-round-trips.md), but for longer than that cause explains. Its round trip had just risen to 0.56 s. It met a failover, replaced a connection that still worked, and then met a move. |
+| 914063653, at 644ece5e | A holder's call seems to have stood in [the line for a rush](../a-line-for-a-rush.md) for over 0.3 s, beside the key's own holder. The seed passes at 65977d75, which keeps both out of that line. Rule 4.10 allows 1 s there and the oracle only 0.3 s, so other seeds may fail in this way. |
