@@ -92,3 +92,8 @@ The shape was that of the second, and the hosts were busier again: they took a m
 - **The kill of the busiest owner cost four seconds.** Its standby was promoted at once, had its first relays 1.3 s later, and refused 2,900 calls meanwhile. `night` does not repeat those, as `Run` would.
 
 *A wrong guess:* that the second night's refusals all came from its moves. A crowded owner also refuses whenever its clients all dial it at once, whatever the reason.
+
+## The question for a fourth night
+
+Since the third night, late replies end a relayed link's silence, thin grants outlast a stall, and an heir takes other owners' relays. Do the clients still all dial the busiest owner afresh, and does the full night now fail nobody?
+One machine cannot say, since relays come only where packets are dear.
