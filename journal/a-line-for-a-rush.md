@@ -3,7 +3,7 @@
 - **Problem.** With a machine of 32 cores to itself, [the sale](flash-sales.md) of 15,000 buyers still took the orders' p99 from 1 ms to between 95 and 246, in six runs of six. Retries under short deadlines, or within one transaction, were hardly slowed.
 - **Options.** More threads at the owner; a window that does not narrow; a cheaper wait; or a line in the client for the calls that are likely to time out.
 - **Choice.** The line. It is clocked by grants and by round trips, so it holds calls back only while their owner is behind.
-- **Deciding number.** The orders' p99 is 5.5 to 13 ms on that machine. In the simulated world it is the calm one under deadlines of 30 ms, where it was eight times that.
+- **Deciding number.** The orders' p99 is 4.1 to 7.1 ms on that machine, in ten runs of ten. In the simulated world it is the calm one under deadlines of 30 ms, where it was eight times that.
 - **Status.** It stands. Three times the calm p99 is [still missed](#what-is-left) on real processes.
 
 *The code of what lost.* Each variant was a changed line, and is described below. All runs were model-run.
@@ -55,5 +55,6 @@ Only a call for up to 64 keys of one table and shard stands in the line. A `Lock
 
 ## What is left
 
-- On real processes the orders' p99 is 5 to 13 times the calm one. Patient buyers alone make it 3.4 times.
+- The whole sale ran ten times on that machine, one at a time, before other modes were kept out of the line. The orders' p99 was 4.1 to 7.1 ms, against 0.9 to 1.1 before the sale. Nobody failed, and the last buyer finished after 4.7 to 5.2 s. So it is four to seven times the calm one. Patient buyers alone make it 3.4 times.
+- A merchant's overloaded account has no timeouts, so the line does nothing for it. It was not measured again.
 - Callers that repeat a call of 40 ms within one transaction no longer hurt the orders: in the simulated world their p99 was 4.9 s. But the items then sell at 86% of their capacity. With 200 ms it is over 90%.

@@ -57,3 +57,34 @@ With three quarters in place of nine tenths, backoffs of 333 and 500 ms stayed r
 ## The size of the package
 
 It was not made smaller. No part was found that costs nothing to remove: without the trial, pools of workers never recover.
+
+## The public API
+
+With 32 streams at three times the peak, one node on one core committed 67 to 79% of its peak. In its profile the owner's share had doubled, to a fifth, and half of that was calls that were not thin.
+So we tried two narrower windows for the node's client, in three alternate runs on a busy machine. The peak that each run measured varied from 20,000 to 33,000, so the table has rates.
+
+| | waited for a lock, % | thousands a second |
+| --- | --- | --- |
+| unchanged | 9, 12, 9 | 25.7, 17.6, 19.9 |
+| a window of at most 32 | 1, 1, 1 | 21.4, 20.3, 22.2 |
+| a call is slow after 1 ms, and not 4 | 4, 4, 4 | 21.1, 22.0, 21.8 |
+
+The conflicts go, and the rate does not rise beyond the noise. Neither was kept, and **90% is still missed.** Single requests were not tried again.
+
+## As it stands
+
+A run has a stall of 5 s at 70% of the peak, and then twice and three times the peak for 10 s each. Five ran side by side on the machine of 32 cores, twice, with the peaks that had been measured there in the same way.
+
+| | 4 clients, a peak of 30,000 | 16 clients, 25,000 |
+| --- | --- | --- |
+| twice the peak, % | 111, 111, 118, 121, 131 | 93, 95, 101, 103, 116 |
+| three times | 81, 90, 100, 105, 131 | 85, 86, 92, 94, 118 |
+| well within 2 s of a surge | 10 of 10 | 10 of 10 |
+| well within 2 s of the stall | 5 of 5 | 2 of 5 |
+| the other clients failed nothing, and stayed under 150 ms | 4 of 5 | 0 of 5 |
+| all of those | 3 of 5 | 0 of 5 |
+
+Sixteen clients had a calm p99 of 24 to 30 ms there, so they had little to spare. To see whether these changes had made their stall worse, it ran alternately on a busy machine. The others were spared in three runs of four before, and in two of four afterwards, which cannot tell. That is open, and its cause was not traced.
+
+The laxer scripts ran one at a time on five cores of that busy machine, taking 40,000 for the peak. At twice that, 65, 90, 91, 108, 117, 120, 121, 122 and 141% committed, where they ask for 75. Four runs of three stalls each passed, with at most 2, 5, 2 and 2 bad seconds.
+`rough-night` failed nobody, also with one client, in one run each.
