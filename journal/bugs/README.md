@@ -11,6 +11,7 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [One client's stall can still slow the others on nearly full cores](a-stall-among-sixteen-clients-can-slow-the-others.md) |
 |  | [A large call to a stalled owner holds up its client's links to other owners](a-large-call-to-a-stalled-owner-holds-up-its-clients-other-links.md)
 |  | [Some sick nodes keep their shards, and some healthy ones lose them](some-sick-nodes-are-misjudged.md) |
 |  | [The return of tens of thousands of waiters gets bystanders refused](the-return-of-many-waiters-refuses-bystanders.md) |
