@@ -149,19 +149,19 @@ func (o *outline) close(h *Holding) []keyspace.Range {
 // sample returns both ends of o and every so many of its ranges and keys, joined.
 func (o *outline) sample() []keyspace.Range {
 	all, _ := o.cutAt(nil)
-	spans := slices.Grow([]keyspace.Range{only(all[0].Lo), only(all[0].Hi)}, min(len(o.spans)+o.keys, mostSorted))
+	spans := slices.Grow([]keyspace.Range{only(all[0].Lo)}, min(len(o.spans)+o.keys, mostSorted)+1)
 	for i := 0; i < len(o.spans); i += len(o.spans)/mostSorted + 1 {
 		spans = append(spans, o.spans[i])
 	}
 	at, stride := 0, uint64(o.keys/mostSorted+1)
 	for _, keys := range o.lists {
 		// The steps are uneven, or the same few places of every list could be all that is seen.
-		for ; at < keys.len(); at += 1 + int(keyspace.Mix(uint64(len(spans)))%(2*stride-1)) {
+		for ; at < keys.len(); at += 1 + int(keyspace.Mix(uint64(len(spans)+1))%(2*stride-1)) {
 			spans = append(spans, only(keys.at(at)))
 		}
 		at -= keys.len()
 	}
-	return joined(spans)
+	return joined(append(spans, only(all[0].Hi))) // the keys of one call are then in order already
 }
 
 // fillIn adds to a sample all that it has missed in its widest gaps. A lone key there makes two gaps of one, and both may be wide.
@@ -182,7 +182,7 @@ func (o *outline) fillIn(sample []keyspace.Range) []keyspace.Range {
 		}
 		slices.SortFunc(gaps, byLo)
 		if missed, all := o.inside(gaps); all {
-			return joined(append(sample, missed...))
+			return joinedWith(sample, missed)
 		}
 	}
 	return sample
@@ -246,6 +246,24 @@ func (o *outline) cutAt(gaps []keyspace.Key) (ranges []keyspace.Range, reached i
 // joined sorts some ranges, and joins those that overlap.
 func joined(ranges []keyspace.Range) []keyspace.Range {
 	slices.SortFunc(ranges, byLo)
+	return joinedInOrder(ranges)
+}
+
+// joinedWith is joined for ranges that are in order, and some more that are not.
+func joinedWith(ranges, more []keyspace.Range) []keyspace.Range {
+	slices.SortFunc(more, byLo)
+	end := len(ranges) // of those that have not been moved
+	ranges = append(ranges, more...)
+	for i, r := range slices.Backward(more) {
+		for ; end > 0 && r.Lo.Less(ranges[end-1].Lo); end-- {
+			ranges[end+i] = ranges[end-1]
+		}
+		ranges[end+i] = r
+	}
+	return joinedInOrder(ranges)
+}
+
+func joinedInOrder(ranges []keyspace.Range) []keyspace.Range {
 	apart := ranges[:1]
 	for _, r := range ranges[1:] {
 		if last := &apart[len(apart)-1]; last.Hi.Less(r.Lo) {

@@ -122,6 +122,9 @@ func (d *side) read(r *record, most int) *side {
 				d.unread[0].Lo = k
 				return d
 			}
+			if n := len(d.keys); n == cap(d.keys) { // append's smaller steps would allocate five times what is read
+				d.keys, d.calls = slices.Grow(d.keys, n), slices.Grow(d.calls, n)
+			}
 			if !d.but.absorbs(r.mode, only(k)) {
 				d.keys, d.calls = append(d.keys, k), append(d.calls, call)
 			}
@@ -133,12 +136,27 @@ func (d *side) read(r *record, most int) *side {
 // uncountPacked takes off t what c takes from the pack r. It reports whether it has counted all keys in that mode anew.
 func (s *Store) uncountPacked(t *tally, c *cut, r *record) (anew bool) {
 	h, m := r.holding, r.mode.Index()
-	if c.takesMostOf(r) {
-		entries, _ := h.packing.set.Count(r.mode)
-		left := c.leftOf(r, math.MaxInt).keys
-		t.recorded[m] -= int32(entries - len(left))
-		t.count(r.mode, s.countLeft(h, c, r.mode)+r.countAmong(left)-int(t.keys[m]))
+	entries, _ := h.packing.set.Count(r.mode)
+	// A key goes with its stronger records. If all of those go, each key that is left counts here, and needs no search for them.
+	allCount := c.coarsens && atLeast[r.mode]&^c.whole == setOf(r.mode)
+	recount := func(left, counting int) bool {
+		t.recorded[m] -= int32(entries - left)
+		t.count(r.mode, s.countLeft(h, c, r.mode)+counting-int(t.keys[m]))
 		return true
+	}
+	if c.takesMostOf(r) {
+		left := c.leftOf(r, math.MaxInt).keys
+		if allCount {
+			return recount(len(left), len(left))
+		}
+		return recount(len(left), r.countAmong(left))
+	}
+	if listed := int(h.tally.recorded[m]) - entries; allCount && r.doubled && c.cover.modes().has(m) && listed < len(c.insideOf(r, s.sizes.pack).keys) {
+		left := entries
+		for keys := range c.packedLosses(r) {
+			left -= len(keys)
+		}
+		return recount(left, left)
 	}
 	for keys := range c.packedLosses(r) {
 		if r.doubled {
