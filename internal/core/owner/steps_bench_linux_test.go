@@ -21,7 +21,7 @@ var settledRows = flag.Int("rows", 8_000_000, "how many keys the settlement of B
 
 // BenchmarkSteps times every step of an owner and its standby, while a mirrored settlement of random keys does the worst that it can
 // under an adaptive budget. Run it with -benchtime 1x. Each line has the median and the longest step at either node, by the thread's
-// own time, and then the longest at any by the clock. They are in milliseconds.
+// own time, and then the longest at any by the clock. They are in milliseconds. Last come the page faults of the longest step by the thread's time.
 func BenchmarkSteps(b *testing.B) {
 	const x, shared, noKeyUpdate = keyspace.Exclusive, keyspace.Shared, keyspace.NoKeyUpdate
 	rows, huge := *settledRows, wire.MaxExactKeys
@@ -92,6 +92,8 @@ type settlement struct {
 	calls, txns uint64
 	took        [2][]time.Duration // at the first node, and at the others
 	longest     time.Duration      // by the clock
+	worst       time.Duration      // by the thread's time
+	faults      int64              // of that step
 }
 
 const settlementMemory = 8 << 30
@@ -361,12 +363,21 @@ func (s *settlement) settleTimed() {
 //
 //go:noinline
 func (s *settlement) timedStep(step func() bool) (any bool) {
-	began, own := time.Now(), threadTime()
+	faults, began, own := pageFaults(), time.Now(), threadTime()
 	if any = step(); any {
-		at := min(slices.Index(s.nodes, s.actor), 1)
-		s.took[at], s.longest = append(s.took[at], threadTime()-own), max(s.longest, time.Since(began))
+		took, waited, at := threadTime()-own, time.Since(began), min(slices.Index(s.nodes, s.actor), 1)
+		if took > s.worst {
+			s.worst, s.faults = took, pageFaults()-faults
+		}
+		s.took[at], s.longest = append(s.took[at], took), max(s.longest, waited)
 	}
 	return any
+}
+
+func pageFaults() int64 {
+	var u unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_THREAD, &u) // it fails only for bad arguments
+	return int64(u.Minflt)
 }
 
 func threadTime() time.Duration {
@@ -376,7 +387,7 @@ func threadTime() time.Duration {
 }
 
 func (s *settlement) time(name string, steps func()) {
-	s.took, s.longest = [2][]time.Duration{}, 0
+	s.took, s.longest, s.worst = [2][]time.Duration{}, 0, 0
 	runtime.GC() // or a step would help to collect what its preparation has left
 	steps()
 	line := fmt.Sprintf("%-36s %-30s", s.Name()[len("BenchmarkSteps/"):], name)
@@ -385,5 +396,5 @@ func (s *settlement) time(name string, steps func()) {
 		slices.Sort(took)
 		line += fmt.Sprintf(" | %6.2f %6.2f", took[len(took)/2].Seconds()*1000, took[len(took)-1].Seconds()*1000)
 	}
-	fmt.Printf("%s | %6.2f\n", line, s.longest.Seconds()*1000)
+	fmt.Printf("%s | %6.2f | %4d\n", line, s.longest.Seconds()*1000, s.faults)
 }
