@@ -151,3 +151,21 @@ func TestAKeyInsideARangeWeighsTheSameInFramesAsInOneRequest(t *testing.T) {
 		must(t, r.plan.Coarsens && b.Weight() == 3+1+3, "staged %v, it weighs %d", staged, b.Weight())
 	}
 }
+
+func TestAKeyThatAReplacementLeavesInTwoModesCountsOnce(t *testing.T) {
+	const keys = 100_000
+	for _, taken := range []int{11_000, 95_000} { // it then reads what it takes, or what it leaves
+		r := newRig(plenty, Limits{Budget: 10_000, ExactLimit: 2 * keys})
+		b := r.Begin()
+		for from := 0; from < keys; from += 1000 {
+			expect(t, r.lock(b, shared, keysFrom(from, 1000, 1)...), Fits)
+		}
+		expect(t, r.lock(b, exclusive, keysFrom(keys-100, 100, 1)...), Fits)
+		for r.HasOffered() {
+			r.PackIdly()
+		}
+		expect(t, r.lock(b, keyspace.NoKeyUpdate, keysFrom(0, taken, 1)...), Fits)
+		h := b.Holding(testTable)
+		must(t, h.Entries() == 2+keys-taken, "it has %d entries after a replacement of %d", h.Entries(), taken)
+	}
+}
