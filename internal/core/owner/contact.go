@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rowlock/internal/clock"
+	"rowlock/internal/core/lease"
 	"rowlock/internal/net/wire"
 )
 
@@ -15,6 +16,7 @@ type contact struct {
 	back    clock.Time    // when clients will have had time to return after the latest gap
 	lost    time.Duration // to clients in that gap, and in those that it followed before they had
 	reached atomic.Int64  // a clock.Time, from renewed on: until then some client has shown that the node was within reach
+	mayShow atomic.Int64  // until when a request can show that
 }
 
 // longestGap is more than the slowest renewals are apart, and less than the shortest lease of a client.
@@ -29,12 +31,14 @@ func (c *contact) note(now clock.Time) {
 	}
 	c.renewed = max(c.renewed, now)
 	raise(&c.reached, now)
+	raise(&c.mayShow, now.Add(lease.Default))
 }
 
 // noteRequest needs no mutex. A node that misses only the coordinators serves until its lease ends, and has kept no client away meanwhile.
 // A request after a gap shows nothing, since other clients may still be on their way back.
+// Nor does one long after the last renewal: the node may be cut off from all but that client, and the others would get no time to return.
 func (c *contact) noteRequest(r *wire.Request, now clock.Time) {
-	if since := c.unreachedFor(now); since > wire.LongAfter/2 && since <= longestGap && r.DeafNs == 0 {
+	if since := c.unreachedFor(now); since > wire.LongAfter/2 && since <= longestGap && r.DeafNs == 0 && int64(now) < c.mayShow.Load() {
 		raise(&c.reached, now)
 	}
 }

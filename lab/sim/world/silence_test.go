@@ -388,6 +388,22 @@ func TestOnlyTheTimeWithoutALeaseIsAddedToASilence(t *testing.T) {
 	}
 }
 
+// Its own public API is such a client. The lease is so long that the owner keeps its shard.
+func TestAnOwnerThatIsCutOffBlamesNobodyThoughOneClientStillReachesIt(t *testing.T) {
+	const outage = 2500 * time.Millisecond
+	s := newStandoff(holder.DefaultLease)
+	beside := s.AddClient(time.Minute)
+	s.slowFailovers()
+	s.take(s.begin(beside), s.held, 2)
+	outcome := s.healthy.outcomeOf(s.held, 1)
+	s.run(100 * time.Millisecond)
+	side := s.ownerOf(s.held).Host | beside.Host
+	s.Partition(side, ^side, outage)
+	if s.run(outage + wire.CycleBound); s.silent.Cause() != nil || *outcome != errStillOut {
+		t.Errorf("the holder has ended with %v, and its waiter's call with %v", s.silent.Cause(), *outcome)
+	}
+}
+
 // No owner has either call, so none asks anybody to yield.
 func TestACycleOfCallsThatAreCutOffCrosswiseEndsThoughBothMayYield(t *testing.T) {
 	s := newStandoff(time.Minute)
