@@ -313,6 +313,7 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 | [new-calls-checked-from-outside](new-calls-checked-from-outside.md) | adaptive budgets beside a naive model, shared transactions under partitions, and the stream with a stock library |
 | [ranges-and-the-default-checked-from-outside](ranges-and-the-default-checked-from-outside.md) | sharded ranges under faults, and the adaptive default through upgrades and on small nodes: no wrong answer, and why sharded settlements cost more |
 | [the-checker-learns-the-new-calls](the-checker-learns-the-new-calls.md) | `lab/outside` now checks shared transactions, scattered settlements, `ReleaseLater` and the fences of sharded ranges |
+| [the-final-check-from-outside](the-final-check-from-outside.md) | all 65 scenarios, without and with TLS: no breach of safety, and needless aborts under a long lease, fixed |
 | [the-log-checked-from-outside](the-log-checked-from-outside.md) | prepared locks through cuts under load and bad folders: a loss and a hang, both fixed |
 | [relays-and-spare-disks-checked-from-outside](relays-and-spare-disks-checked-from-outside.md) | relays under faults, and prepared locks beside hung disks and old folders: a stalled owner can delay calls to another |
 | [leases-and-sickness-checked-from-outside](leases-and-sickness-checked-from-outside.md) | the quick lease under false suspicions, and sick nodes in small clusters: one early discharge, fixed |

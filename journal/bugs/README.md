@@ -279,6 +279,7 @@ These are fixed.
 |  | [A refused `TRY` hid its cycle for a round trip or more](a-refused-try-hid-its-cycle.md) |
 |  | [A pass at a busy key was not counted](a-pass-at-a-busy-key-was-not-counted.md) |
 |  | [Some passes were not counted](some-passes-were-not-counted.md) |
+|  | [An owner that was cut off blamed its clients](an-owner-that-was-cut-off-blamed-its-clients.md) |
 |  | [A range behind a moving queue did not step aside](a-range-behind-a-moving-queue-did-not-step-aside.md) |
 |  | [A far client's deafness was reported late](a-far-clients-deafness-was-reported-late.md) |
 |  | [An unreached call that might yield kept its cycle](an-unreached-call-that-might-yield-kept-its-cycle.md) |
