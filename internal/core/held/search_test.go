@@ -2,7 +2,10 @@ package held
 
 import (
 	"math"
+	"slices"
 	"testing"
+
+	"rowlock/internal/core/keyspace"
 )
 
 func TestWhatIsLargeIsFreeAtOnceAndGivenBackByWork(t *testing.T) {
@@ -79,4 +82,23 @@ func TestShortTransactionsAllocateNothing(t *testing.T) {
 	round()
 	n := testing.AllocsPerRun(10, round)
 	must(t, n == 0, "%d transactions allocate %v times", len(traffic.calls), n)
+}
+
+func TestAFewKeysAreFoundInTheWayOfMany(t *testing.T) {
+	r := newRig(plenty, usualLimits)
+	b := r.Begin()
+	expect(t, r.lock(b, exclusive, key(7), key(40)), Fits)
+	expect(t, r.lock(b, shared, key(60)), Fits)
+	expect(t, r.lock(b, exclusive, keysFrom(1000, 64, 2)...), Fits)
+	expect(t, r.lock(b, exclusive, key(80)), Fits)
+	h := b.Holding(testTable)
+	r.Undo(h, 4, math.MaxUint64, nil)
+
+	var found []keyspace.Key
+	h.InTheWay([]Claim{{Mode: shared, Keys: keysFrom(0, 2000, 2)}}, func(_ *Claim, l Lock) bool {
+		found = append(found, l.Keys.Lo)
+		return true
+	})
+	want := append(keysFrom(1000, 64, 2), key(40))
+	must(t, len(found) == len(want) && !slices.ContainsFunc(want, func(k keyspace.Key) bool { return !slices.Contains(found, k) }), "found %v", found)
 }
