@@ -135,7 +135,8 @@ func TestMovesComeToAnEndAndNeverRaiseThePeak(t *testing.T) {
 	suite.Check(t, 1, func(t *rapid.T) {
 		nodes := nodesOf(rapid.SliceOfN(rapid.SampledFrom([]float64{1, 1, 2, 4}), 1, 12).Draw(t, "capacities")...)
 		shards := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Shard {
-			return Shard{Owner: rapid.IntRange(0, len(nodes)-1).Draw(t, "owner"), Load: float64(rapid.IntRange(0, 20_000).Draw(t, "load"))}
+			return Shard{Owner: rapid.IntRange(0, len(nodes)-1).Draw(t, "owner"), Load: float64(rapid.IntRange(0, 20_000).Draw(t, "load")),
+				Large: rapid.IntRange(0, 7).Draw(t, "large") == 7}
 		}), 1, 64).Draw(t, "shards")
 		peak := func() (peak float64) {
 			p := newPlan(nodes, shards)

@@ -123,7 +123,8 @@ func TestMovesAmongPlacesComeToAnEnd(t *testing.T) {
 			return Node{Capacity: rapid.SampledFrom([]float64{1, 1, 2, 4}).Draw(t, "capacity"), Place: record.Place{Zone: name.Draw(t, "zone"), Machine: name.Draw(t, "machine")}}
 		}), 2, 16).Draw(t, "nodes")
 		shards := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Shard {
-			return Shard{Owner: rapid.IntRange(0, len(nodes)-1).Draw(t, "owner"), Load: float64(rapid.IntRange(0, 20_000).Draw(t, "load"))}
+			return Shard{Owner: rapid.IntRange(0, len(nodes)-1).Draw(t, "owner"), Load: float64(rapid.IntRange(0, 20_000).Draw(t, "load")),
+				Large: rapid.IntRange(0, 7).Draw(t, "large") == 7}
 		}), 1, 64).Draw(t, "shards")
 		settle(t, nodes, shards)
 		for i, standby := range settleStandbys(t, nodes, shards, nil) {

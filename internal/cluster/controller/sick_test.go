@@ -53,6 +53,17 @@ func TestASickNodeGivesUpItsDuties(t *testing.T) {
 	}
 }
 
+func TestASickNodeGivesUpLargeShardsToo(t *testing.T) {
+	c := newClinic(1, 6, 3)
+	for i := range c.shards {
+		c.shards[i].large = true
+	}
+	c.ailments[1] = delayed(30 * ms)
+	if took := c.relief(1); took > reliefWithin || c.moves == 0 {
+		t.Errorf("relief took %v and %d moves", took, c.moves)
+	}
+}
+
 func TestASickStandbyThatOwnsNothingIsReplaced(t *testing.T) {
 	c := newClinic(1, 200, 1)
 	standby := c.index[c.Shards[0].Standby.ID]
@@ -457,7 +468,7 @@ func TestAGrantorSendsFewProbesHoweverLargeTheCluster(t *testing.T) {
 	}
 }
 
-// Each seed draws a cluster, its weather and its sick nodes.
+// Each seed draws a cluster, its large shards, its weather and its sick nodes.
 func TestSeededSickness(t *testing.T) {
 	suite.Long(t)
 	var reliefs []time.Duration
@@ -465,6 +476,9 @@ func TestSeededSickness(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		nodes := []int{3, 5, 6, 9, 16, 40, 100}[r.IntN(7)]
 		c := newClinic(seed, nodes, []int{1, 3}[r.IntN(2)])
+		for i, large := 0, rand.New(rand.NewPCG(seed, 2)); i < len(c.shards); i++ {
+			c.shards[i].large = large.IntN(4) == 0
+		}
 		jitter, loss := time.Duration(r.IntN(4))*ms, []float64{0, 0, 0.001, 0.01}[r.IntN(4)]
 		c.weather = func(c *clinic) time.Duration { return jittery(jitter)(c) + lossy(loss)(c) }
 		if c.pass(30 * time.Second); c.moves > 0 || len(c.verdicts) > 0 {

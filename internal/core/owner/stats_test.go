@@ -30,7 +30,9 @@ func TestOnlyALargeTransactionMakesItsShardLarge(t *testing.T) {
 		keyspace.Sort(keys)
 		request := lockOf(1, call)
 		request.Keys = keyspace.Pack(nil, keys)
-		p.ok(request)
+		if p.ok(request); shard().Memory < 15<<20 && shard().IsLarge() {
+			t.Fatalf("it is large while it would soon be copied: %+v", shard())
+		}
 	}
 	if !shard().IsLarge() {
 		t.Errorf("a settlement does not make it large: %+v", shard())

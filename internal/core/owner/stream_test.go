@@ -260,3 +260,37 @@ func TestSmallChangesShareABatchBesidePreparedBranches(t *testing.T) {
 		t.Errorf("the standby has %d keys", keys)
 	}
 }
+
+func TestOnlyASingleEntryMakesABatchLongerThanItsBound(t *testing.T) {
+	s, from, standby := newPair(t)
+	p := withBudget(from.rig, 1<<20).connect(1)
+	s.ok(p, durable(lockOf(1, 1, -1)))
+	send, shared, alone := from.config.Send, 0, 0
+	from.config.Send = func(to string, batch *wire.Changes) {
+		bytes := 0
+		for _, e := range batch.Entries {
+			bytes += entryBytes + e.SizeVT()
+		}
+		if len(batch.Entries) > 1 {
+			if shared++; bytes > batchBytes {
+				t.Errorf("%d entries share a batch of %d bytes", len(batch.Entries), bytes)
+			}
+		} else if bytes > batchBytes {
+			alone++
+		}
+		send(to, batch)
+	}
+	// Nothing is answered meanwhile, so the window fills and the rest is queued.
+	for call := range uint64(100) {
+		keys := make([]keyspace.Key, []int{3, 3, 3, 3, 9}[call%5])
+		for i := range keys {
+			keys[i] = keyspace.Bytes(noise(10*call+uint64(i), keyspace.MaxKeyLen))
+		}
+		keyspace.Sort(keys)
+		p.send(with(durable(lockOf(1, call+2)), func(r *wire.Request) { r.Keys = keyspace.Pack(nil, keys) }))
+	}
+	s.settle()
+	if from.wantCopiedTo(standby.rig); shared == 0 || alone == 0 {
+		t.Errorf("%d batches were shared, and %d had one long entry", shared, alone)
+	}
+}
