@@ -78,11 +78,19 @@ These are alternating runs of `BenchmarkFirstCopy` on five cores of a busy machi
 So three of nine are over 2 s. A few minutes earlier, six runs of each kind with the new code took 0.8 to 1.8 s.
 Half of those were meant to be of the old code, but the benchmark builds its nodes from the working tree, and not from its own binary's.
 
+## Checked by another model
+
+Each change's test was seen to fail without it, but that of a large shard passed with 1 MiB too, and now does not. No test fails without the tries at the mutex, or without the owner's reading ahead: those change only times.
+No test covers the controller's reading of a reported large shard. In runs of two real nodes, the other busy shard moved twice of twice, and without that line the large one did.
+All three clients of a chaos run at 2,000 a second passed over a settlement's driver, and every promise held.
+
 ## What is left
 
 - **The busiest poller's CPU.** On a slow host it works for 80% of the time with keys of 36 bytes, and on a quiet one for half of that. Of a whole core, the settlement's search for its own keys took 10%, packing 13%, and bystanders' searches among the packed keys 11%. Those are cache misses, under the shard's mutex. So a second thread only waits for the first.
 - **Collections.** The slowest 1% spend 10 to 17% of their time in one of the busiest node's, and as much in the generator's.
 - **The first second** is the worst, and its first 100 ms have a p99 of 5 to 13 ms. Sixteen calls are packed into a tree of one group, and the poller does some 30 rebuilds. To allow larger inboxes there would fill their filters, and make each search a scan.
+- Moves that even out the counts, as after a join, may still pick a large shard.
+- A client's second driver connects only when it is first needed, which may be part of the bad first second. That was not timed.
 - A sharded table's settlement was not looked at.
 
 ## Wrong guesses
