@@ -4,7 +4,7 @@
 - **Options.** Put the four tables on one owner; use the public API's stream; or let a client's one connection to a relay carry its links to all owners.
 - **Choice.** The last. Package `relays` has the rules.
 - **Deciding number.** 59 cores carry 60,000 a second, with none refused and a p99 of 156 ms. The former version gives its relays about as many packets at 25,000.
-- **Status.** It stands. **The target is missed:** 100,000 a second held only with `LockAll` and `HeldUntil`, in one run of three, and no run beside settlements did. **Relays still do not stand ready** at a shard's next owner.
+- **Status.** It stands. **The target is missed:** 100,000 a second held only with `LockAll` and `HeldUntil`, in one run of three, and no run beside settlements did. **Relays still do not stand ready** at a shard's next owner. [Later work](a-ledger-that-recovers.md) followed up what stood in the way.
 
 *The code of what lost.* Lingering writes and longer batches are [a patch](figures/lingering-at-a-relay.patch) of 3374ec0d, with switches in the environment.
 

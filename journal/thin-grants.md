@@ -4,7 +4,7 @@
 - **Options.** A smaller branch; a second, thin form that is inflated when it is met; codecs written by hand; one hold of the mutexes for many requests; more permits for sharded tables.
 - **Choice.** Thin grants, the codecs and the runs. The gates stay as they were.
 - **Deciding number.** With 512 open, a transaction takes about 1 µs in the owner, with decoding. It took 5.2 without.
-- **Status.** One core serves 2.5 to 3.1 times what ae9974d2 did, and the generator is now the limit. The aims of 4 times, of 6 on one table, and of 3 from 200 clients are **missed**. [Later work](peak-throughput.md) went further.
+- **Status.** One core serves 2.5 to 3.1 times what ae9974d2 did, and the generator is now the limit. The aims of 4 times, of 6 on one table, and of 3 from 200 clients are **missed**. [Later work](peak-throughput.md) went further. [Grants now stay thin for 0.4 s,](a-ledger-that-recovers.md) and a shard has 32,767.
 
 *The code.* The three steps are 2ac38d83, 47db06ef and d3994915. What lost is [a patch](figures/sharded-gate-saves-more.patch).
 
