@@ -65,3 +65,23 @@ On four cores the drill fills the machine at half the rate. A transaction then c
 | one driver only | 2 of 4 |
 
 An eighth of the nodes' CPU there is the Go runtime's monitor thread, which each blocking wait for packets wakes.
+
+## Admission's window is a cause
+
+The final figures showed that b8a2a260 does better here, and its window was fixed at 1,024 calls. Today's begins at 16, and grows only while it is used, so a calm client has a narrow one.
+We infer that the calls for the lost owner then fill it, and that each other shard gets only its share, of about one call. That was not traced.
+
+These are alternate runs at ddd61e8d, on eight cores beside a run of CI. The figures are the p99 of those who need no lost shard, in ms.
+
+    rowlock bench rough-night --seed N --rate RATE --duration 4s --warmup 1s --fault-at 2s --stall 1900ms --rows 1000000,400000
+
+| | at 25,000 a second | again | at 40,000 |
+| --- | --- | --- | --- |
+| b8a2a260 | 0.6, 0.6, 0.9, 1.1 | | 1.3, 1.4, 1.6, 1.7, 4.0, 5.1 |
+| as it is | 1.7, 2.2, 2.3, 5.2 | 0.9, 1.4, 2.1 | 1.8, 2.3, 2.3, 3.8, 6.3, 58 |
+| `leastWindow` is 1,024 | 0.6, 0.8, 0.9, 1.9 | | 1.2, 1.4, 1.4, 2.5, 3.2, 5.1 |
+| a window that is not used grows too, up to 1,024 | | 0.6, 1.6, 4.4 | 1.1, 1.4, 2.1, 3.3, 6.6, 27 |
+| the same, up to 256 | | 1.3, 1.4, 2.4 | |
+
+A window that is never narrow does as well as b8a2a260. But [a narrow one is what ends a jam](jams.md) after a client's stall, so that is no cure. The last two rows show no clear gain. Nothing was changed.
+Next, try to count no call against the window once its link has been silent for a few round trips. The same window may be why a night on a host that steals cores sometimes refuses transactions.
