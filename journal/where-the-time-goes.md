@@ -4,7 +4,7 @@
 - **Options.** Give busy machines less to do, shorten a tail, or change how machines wait for each other.
 - **Choice.** Send fewer packets, and take shards from slow machines. The lock table and the disk need no work for this load.
 - **Deciding number.** 97% of a typical bystander's time is spent between its client and an owner, where the owner's own work takes 0.07 ms of each call's 4.8.
-- **Status.** The table describes 4be081d1. Two later nights on busier hosts went far worse. Repeat the run after each large change.
+- **Status.** The table describes 4be081d1. Three later nights went far worse, and the last, at 377488e3, failed 4.2%. Repeat the run after each large change.
 
 ## The question for separate machines
 
@@ -97,3 +97,33 @@ The shape was that of the second, and the hosts were busier again: they took a m
 
 Since the third night, late replies end a relayed link's silence, thin grants outlast a stall, and an heir takes other owners' relays. Do the clients still all dial the busiest owner afresh, and does the full night now fail nobody?
 One machine cannot say, since relays come only where packets are dear.
+
+## The fourth night, at 377488e3
+
+**The full night failed 4.2% of its bystanders, five times the third's share, and the settlement of 8M rows stopped at 4.6M.** The shape was the same. Both runs are model-run, and single, and neither showed a key held twice.
+The hosts took a median of 4% of a node's core, and 12% from one node in ten (18% in the second run). That is less than in the third night, but they took up to a third from the busiest shard's owners. So the two nights cannot say whether the code has become worse.
+
+| | half | the slowest 1% | where the quickest 90% spent their time | why the last were last |
+| --- | --- | --- | --- | --- |
+| a bystander, in the full night of 200 s | 20.5 ms | 4.2% failed: 335,125 of 8M. The slowest 1% of the rest took 36.8 s: 32.3 under way, 4.5 queued | 23.9 ms: 23.0 under way, 0.7 begun late, 0.3 queued | All were slowest in the busiest table |
+| the same for 60 s with `--key-skew 0.5` and `--rows 2000000,750000`, through a kill | 22.0 ms | p99 700 ms; 0.11% failed | 25.0 ms: 24.3 under way, 0.7 begun late, 0.07 queued | 96% in the busiest table, whose owner was killed |
+
+Of the full night's failures, 81% were refusals as "overloaded" by the busiest shard's second and third owners. Another 18% have no recorded cause, since the benchmark keeps only five texts of errors. Its first owner's refusals are among those.
+
+| the busiest shard's owner | seconds | its core: taken by the host, and idle | bystanders begun then that failed |
+| --- | --- | --- | --- |
+| the first | 0 to 100 | 5 to 18%, and 11 to 27% | 10,312, most in four bursts of 2 s |
+| the first, falling behind | 101 to 122 | 34%, and 0% | rising to 7,300 a second |
+| the second | 122 to 147 | 26%, and 1% | 3,500 to 7,900 a second |
+| the third | 147 to the end | 24%, and 1 to 2% | up to 8,100 a second at first, and about 1,000 a second from second 162 |
+
+- **The busiest owner has no room on such a core.** It was idle for 47% of the time in the first night, and for 11 to 27% here. From second 104 its lease lapsed seven times in 14 s, and it took on 13 more relays. At second 114 it was found sick. The first move was called off, because it had no lease.
+- **Moving the shard did not end the overload.** Both heirs had been half idle, and had mostly lost under 4% of their cores. Each filled its core at once, and then lost a quarter of it. The first heir was found sick after 24 s. So the host's share may follow from the load as much as cause it.
+- **1,882 transactions were reaped,** counted once in each shard, because their clients' leases ran out there. Which shards those were is not recorded.
+- **Whether clients dialled afresh is not settled,** since nothing counted dials. The logs show no caller limited for anything but being slowed. Three of the four early bursts, at seconds 18, 53 and 86, came as the owner took on one more relay, which the third night's did not. The fourth was at second 3.
+- **The kill of the busiest owner again cost four seconds.** Its standby was promoted after 0.2 s, had its first relays after 1 s, and refused 2,617 bystanders. Nobody failed before or afterwards, and both settlements finished. The p99 of a second was 85 to 260 ms before the kill, and 120 to 530 ms after those four seconds, on an heir that lost 22% of its core.
+
+So the answer is no: the full night does not fail nobody on one-core machines with dear packets. The same busiest table, with milder skew and smaller settlements, was carried by the third owner without a failure for the 30 s until the kill.
+Why the overload outlasted two moves is not traced. The backlog that moves with the shard, the hottest key's queue and an heir's start without relays are all candidates.
+
+*A wrong guess:* that the three changes since the third night had removed what made it fail.
