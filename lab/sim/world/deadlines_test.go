@@ -102,7 +102,7 @@ func TestAnOutageEndsForHastyCallersThatRetryOnce(t *testing.T) {
 }
 
 func TestAnOutageEndsForHastyCallersThatRetryThreeTimes(t *testing.T) {
-	suite.KnownIssue(t)
+	suite.Long(t)
 	t.Parallel()
 	wantOutageToEnd(t, 3)
 }
