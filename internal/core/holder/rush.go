@@ -162,6 +162,9 @@ func (c *Call) patience() time.Duration {
 	return patience
 }
 
+// isLateAfter reports whether such a wait uses nearly all the patience of c.
+func (c *Call) isLateAfter(wait time.Duration) bool { return wait >= c.patience()/8*7 }
+
 // serveRush comes after the other lines have had their credit.
 func (h *Holder) serveRush(l *Link) {
 	r := &l.rush

@@ -20,6 +20,7 @@ type office struct {
 	tables      []int
 	admission   map[*Client]*admission.Control
 	remittances []*remittance
+	isEven      bool // no keys are busier than others, so no conflicts narrow admission's window
 }
 
 // A remittance locks a few keys in each of two tables, and holds them for a millisecond.
@@ -102,6 +103,9 @@ func (l *office) newCall(x *remittance, table int, end func(committed bool), gra
 	c, keys := &officeCall{of: x}, make([]keyspace.Key, 1+l.Rand.IntN(15))
 	for i := range keys {
 		keys[i] = keyspace.Int(int64(math.Pow(1+l.Rand.Float64()*255, 2.5))) // Zipf 0.6 over a million keys
+		if l.isEven {
+			keys[i] = keyspace.Int(l.Rand.Int64())
+		}
 	}
 	must(0, c.SetLock(l.Shards, keyspace.Table(table), keyspace.Exclusive, false, keys))
 	c.Data = func() {

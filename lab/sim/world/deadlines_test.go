@@ -106,3 +106,16 @@ func TestAnOutageEndsForHastyCallersThatRetryThreeTimes(t *testing.T) {
 	t.Parallel()
 	wantOutageToEnd(t, 3)
 }
+
+// The pile stands in the line for credit here, and not in a backlog or a lobby.
+func TestASurgeEndsForHastyCallersThatRetryThreeTimes(t *testing.T) {
+	suite.Long(t)
+	t.Parallel()
+	const load, retries = 0.7, 3
+	l := newOffice(2)
+	l.isEven = true
+	l.offerInHaste(2, 2*time.Second, retries)
+	over := l.Now
+	l.offerInHaste(load, 4*time.Second, retries)
+	l.wantWell(t, over+2*time.Second, nil, 100*time.Millisecond)
+}
