@@ -111,11 +111,11 @@ func TestAnOutageEndsForHastyCallersThatRetryThreeTimes(t *testing.T) {
 func TestASurgeEndsForHastyCallersThatRetryThreeTimes(t *testing.T) {
 	suite.Long(t)
 	t.Parallel()
-	const load, retries = 0.7, 3
+	const slowness, retries = 2, 3
 	l := newOffice(2)
-	l.isEven = true
-	l.offerInHaste(2, 2*time.Second, retries)
+	l.isEven, l.Nodes[1].Cost = true, slowness*messageCost
+	l.offerInHaste(2.0/slowness, 2*time.Second, retries)
 	over := l.Now
-	l.offerInHaste(load, 4*time.Second, retries)
+	l.offerInHaste(0.7/slowness, 4*time.Second, retries)
 	l.wantWell(t, over+2*time.Second, nil, 100*time.Millisecond)
 }
