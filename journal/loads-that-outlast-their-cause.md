@@ -82,7 +82,7 @@ The bold figures have five causes.
 1. **Shared transactions had no admission.** See below.
 2. **[Tens of thousands of waiters return at once](bugs/the-return-of-many-waiters-refuses-bystanders.md),** and their clients refuse work on other tables.
 3. **[Small or slow clients keep seconds of work](bugs/small-clients-keep-a-long-pile.md).** That fits the prepared transactions and the sharded ranges too, which were not traced apart.
-4. **[Short deadlines with retries prolong an outage](bugs/short-deadlines-with-retries-prolong-an-outage.md).** With a slower owner than here, it does not end.
+4. **[Short deadlines with retries prolong an outage](bugs/short-deadlines-with-retries-prolong-an-outage.md).** With a slower owner than here it did not end, which has since been fixed.
 5. **Full cores,** in the last row, which is known.
 
 Only the first and the last stayed broken for as long as they were watched, and one run of the third with `WithBurst(100)`. **Relays were not tested:** no owner asked for one on four cores. Nor was added delay, for which the kernel had no means.
