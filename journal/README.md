@@ -298,6 +298,7 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 | [checking-histories](checking-histories.md) | a checker that sees only what clients saw |
 | [a-faster-checker](a-faster-checker.md) | its speed, and which long cycles it excuses |
 | [a-starved-machine](a-starved-machine.md) | three failing tests, and the defects behind them |
+| [a-heap-that-grew-with-faults](a-heap-that-grew-with-faults.md) | why a node's heap had not levelled off in a soak |
 | [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | margins, many runs and starved cores: what two searches found, and what remains |
 | [stalls-in-tests-that-allow-no-abort](stalls-in-tests-that-allow-no-abort.md) | six tests on a busy host, the stalls behind them, and why a recall gets no more time |
 | [missing-a-lost-lock](missing-a-lost-lock.md) | why three checkers passed a `Release` that lied, and what they draw now |

@@ -119,3 +119,8 @@ In the lock table, a short transaction took 3.59 µs before and 3.65 after, and 
 - **Coarsenings in two modes** look up or delete as many as 10,000 keys. Only a lower bound in rule 6.5 would shorten them much, and that refuses calls.
 - **By reading, and not timed,** a huge call looks at each key again if its transaction coarsens meanwhile, or a range of it absorbs, or an earlier call with some of the keys is undone. So it does if memory is short, or if four more such calls are in its table.
   Its grant also looks at each key that another open call of its transaction has, and at each that a rival has given back without ending.
+
+## A call among thin grants
+
+Once thin grants lived for 0.4 s, `TestLargeCallAwaitsTheHoldersOfSomeOfItsKeys` met a hundred of them, and passed the meter's bound with 124,000 units. Each grant that was inflated was searched for all of the call's keys.
+A holding with few keys now has those looked up among the call's. The test is unchanged.

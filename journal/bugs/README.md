@@ -11,6 +11,8 @@ A file tells of the code of its time. Where that has since been replaced, its la
 
 | ids | what went wrong |
 | --- | --- |
+|  | [An overload of the busiest shard outlasted its moves](an-overload-outlasts-its-shards-moves.md) |
+|  | [On a host that steals cores, a night can have transactions refused](a-noisy-host-gets-a-night-refused.md) |
 |  | [One client's stall can still slow the others on nearly full cores](a-stall-among-sixteen-clients-can-slow-the-others.md) |
 |  | [A large call to a stalled owner holds up its client's links to other owners](a-large-call-to-a-stalled-owner-holds-up-its-clients-other-links.md)
 |  | [Some sick nodes keep their shards, and some healthy ones lose them](some-sick-nodes-are-misjudged.md) |
