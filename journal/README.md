@@ -275,6 +275,8 @@ These entries were written up to ae9974d2, the last commit of the second core, s
 | [runs-at-scale](runs-at-scale.md) | 220 machines: more credit does not help, and the database splits its tables |
 | [earlier-runs-at-scale](earlier-runs-at-scale.md) | history: 200 machines, the soaks, and the first test of scaling |
 | [runs-of-the-second-core](runs-of-the-second-core.md) | history: its figures against the first version and the peers, and its failovers on separate machines |
+| [the-final-figures](the-final-figures.md) | every run behind the manual, beside b8a2a260 and the first version, and the two ways in which the release is worse |
+| [figures-of-mixed-builds](figures-of-mixed-builds.md) | history: the page of figures before that, with sick owners and the SQL example |
 | [earlier-runs-on-one-machine](earlier-runs-on-one-machine.md) | history: figures of older commits, and those for TLS, the budget and sharding |
 | [overload](overload.md) | replaced: clients' windows, and an owner that says when it is behind |
 | **Users and operators** | |

@@ -43,7 +43,7 @@ Four slots would let one bad second move shards. With 200 nodes the first lost p
 
 ## On real processes
 
-Six nodes ran in network namespaces on four cores of a busy machine, with 2,000 transactions a second and a calm p99 of 6 to 20 ms. [docs/performance.md](../docs/performance.md#a-sick-owner) has the four faults. These are single runs of others:
+Six nodes ran in network namespaces on four cores of a busy machine, with 2,000 transactions a second and a calm p99 of 6 to 20 ms. [An earlier page of figures](figures-of-mixed-builds.md#a-sick-owner) has the four faults. These are single runs of others:
 
 | the sick node | it had no shards after |
 | --- | --- |

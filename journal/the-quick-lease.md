@@ -48,7 +48,7 @@
 
 ## How quick it is
 
-[The manual](../docs/performance.md#under-the-quick-lease) has the runs of 1e541194. Every kill met the goal of 100 ms. Two of twelve pauses missed 120 ms, at 127 and 131, both with nine nodes.
+[An earlier page of figures](figures-of-mixed-builds.md#under-the-quick-lease) has the runs of 1e541194. Every kill met the goal of 100 ms. Two of twelve pauses missed 120 ms, at 127 and 131, both with nine nodes.
 A thousand clients with TLS missed 250 ms: a lone prober had the shards after 88 to 317 ms, and the slowest of the thousand after 317 to 582.
 On four busy cores at 10,000 a second, ten kills took 75 to 113 ms, and ten pauses 89 to 115. Two earlier sets on 32 cores were less clean:
 
