@@ -4,7 +4,7 @@
 - **Options.** Excuse the open cases in the oracle; list the failing seeds; match the words of a failure; recognise each cause by the run's facts.
 - **Choice.** Each open cause has a test on the facts, and explains only so much delay. The seed still fails, but its run goes on. [`causes.go`](../lab/sim/causes.go) has the tests.
 - **Deciding number.** Of 203,000 fresh seeds, 40 failed, and 2 of those for an unknown cause. Tracing such leftovers had found two ways to lose prepared locks.
-- **Status.** It stands. The goal was under 50 failures in a million and none of an unknown cause. There are about 150 and 7, so both are missed.
+- **Status.** It stands. The goal was under 50 failures in a million and none of an unknown cause. In the last 384,000 seeds there were about 160 and 16, so both are missed.
 
 *The code of what lost.* The other options were only weighed. An excuse would make an open bug pass. A list of seeds is void after any change to the core. The words of a failure say where a cycle stands, and not why. All runs here were model-run.
 

@@ -58,6 +58,21 @@ It also flagged P8 once, for a call that had timed out at an overloaded owner (r
 Cycles at the owner that was cut off stood for up to 3.4 s, which is [known of so long a lease](bugs/a-cycle-outlasts-a-slow-failover.md). Four victims failed P40 as above. In the one case that was read, a part lay at the node that had just come back.
 The 138 runs were not repeated after the fix. 1,500 fresh seeds of the simulator broke no rule with it.
 
+## Again, after the last fixes
+
+The check ran again on the release's last code, which has that fix, the two rules for late calls and the quicker coarsenings. Every scenario ran once, half of them with TLS, and five of the main ones ran both ways.
+Those 70 runs had `-load 0.3 -for 5s`. Three more were `-tls -lease swing cuts` at the full load, and none of those aborted a durable transaction as silent. Seven ran at a time on 24 cores.
+
+**There was no breach of safety** in 5.4M transactions and 2,722 faults, and 64 of the 73 runs held every promise. These were read only briefly, and by a model that had written some of the last changes:
+
+| flagged | where | what the record shows |
+| --- | --- | --- |
+| P97 | `balancers` | A timeout of 15 ms at a busy key named a transaction that was no longer in its way. Rule 5.4 now allows that of a call that has waited only in [its client's line](a-line-for-a-rush.md). Whether it had is not in the record. |
+| P40, 3 times | `pauses`, `cuts`, `jam` | In the first, a real cycle had ended 1.5 ms before the verdict, as the other member's client closed. In the second a part lay at a node that was deaf (rule 2.4). The third was not read. |
+| P67, 6 times | `calm`, `cuts`, `etcd`, `jam` | Three in `jam` "held nobody up", as in the known issue. The others yielded after 44 to 82 ms, and **are not traced.** One had no fault in its whole run. |
+| P18, twice | `etcd-emptied`, `leases` | One call waited while every folder was lost, and the other for 3.2 s in a storm of faults. |
+| P82 | `memory` | As above. |
+
 ## Wrong guesses
 
 - That only the node's own public API still reached it. The checker's database runs on the router, where no cut applies. A fix that ignored local clients passed its simulated test, and changed nothing on real processes.

@@ -257,3 +257,14 @@ Each of the last five sweeps found new causes, about one in 50,000 seeds, so mor
 | 910099379 | The oracle's false alarm. A client heard of an abort under rule 12.6 while the branch's end still waited for a standby, which the oracle allowed only if etcd was away. A second model checked that change. |
 | 914038615, at 644ece5e | Open. It is [a far client](a-far-clients-cycle-needs-too-many-round-trips.md), but for longer than that cause explains. Its round trip had just risen to 0.56 s. It met a failover, replaced a connection that still worked, and then met a move. |
 | 914063653, at 644ece5e | A holder's call seems to have stood in [the line for a rush](../a-line-for-a-rush.md) for over 0.3 s, beside the key's own holder. The seed passes at 65977d75, which keeps both out of that line. Rule 4.10 allows 1 s there and the oracle only 0.3 s, so other seeds may fail in this way. |
+
+## At 8bb5d6c5
+
+Of 110,000 fresh seeds from 920,000,000, 22 failed, which is 200 in a million. Eleven had a silent client and an outage, five a far client, one a held refusal, and one clients that failed in turn.
+Four have no known cause, and are not traced. None of the 22 lost a lock or broke exclusion.
+
+| seeds | what is known |
+| --- | --- |
+| 920057160 | After a power cut amid many moves and stalled streams, nobody restored a shard from a disk that the oracle takes for sound. The shard stayed closed, so it would need a recovery. |
+| 920041261, 920099937 | The oldest call at a key was passed twice, under a bound of one. |
+| 920030015 | No owner knew of a holder's wait. That may be the line for a rush, which rule 4.10 allows for longer than the oracle does. |
