@@ -43,3 +43,6 @@ Two tests [lost a lease in one run](../stalls-in-tests-that-allow-no-abort.md#st
 
 **In a model-run `chaos audit --api --crowds` of 337d7d4d, on a busy machine.** A call of the public API got `ErrLimit` in a sharded table whose limit was 8. Its transaction had named 7 distinct keys there, 8 with a repeat, and no range. Three of its calls were out at once, and a killed node had come back a second before.
 The history did not keep the error's text, as it does now, so it may have been for memory. [A reading found no other cause](../weakened-rules-read-again.md#the-errlimit-of-seven-keys). Eleven more runs, which did log that text, did not repeat it. Nor did [250,000 such calls](../ranges-and-the-default-checked-from-outside.md) of the Go client and of shared transactions, through twelve faults.
+
+**In CI at 4db64bc0, under the race detector.** `TestTheBooksBalanceThroughAPowerCutAtEachStepOfACommit` failed once, and is unchanged. The books balanced in every account. But the test also demands that recovery has committed a prepared part, and none was counted.
+By reading, the trap may have sprung at a transfer's part that the new process was finishing, and not in the settlement. Or a part was committed just as its database was killed. Neither is shown.
